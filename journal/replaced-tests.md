@@ -567,3 +567,10 @@ The check took any forgotten job of a line for its end. It now asks for the dele
 |---|---|---|
 | The simulator's check that useless progress is deleted passes over a forgotten job in a line's middle (3ca975c2) | Yes. It demanded the deletion of the progress of a job that is neither proved nor forgotten, and whose heir may yet need it | Nearly. Such progress must now be alike on all disks. But `was_done` still takes any forgotten job of the line for an excuse, so a deletion by all disks passes, as it did before |
 | `an_export_that_is_ahead_of_the_fleets_job_is_restored_beside_it_once` first restores with the exporting client's state (fd198344) | It cleared that state, which hid the refusal | Every assertion stays. A client with no state now only repeats the restore, and no longer makes the copy; `restore` reads none of that state |
+
+## A second reading after 0.4: saving before showing
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `a_run_that_nobody_planned_to_continue_survives_a_kill` | It took the first save to be 2 s old, and one may now come at 0.9 s | Same assertions, but it kills after a later save. A kill after an early one is left to `a_crash_takes_back_no_tree_or_bound_that_was_shown` |
+| `assert_ends_though_it_dies` | Not wrong, only refactored | As strict: same seeds, limits and assertion |

@@ -6,18 +6,20 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
-| [A northing under `X` moves the towns](a-northing-under-x-moves-the-towns.md) | Open |
-| [A plan with no cable forgets what was built before it](a-plan-with-no-cable-forgets-what-was-built.md) | Open |
-| [A status in an unknown language, under an unknown heading, counts as built](a-status-in-an-unknown-language-is-built.md) | Open |
-| [A second phase that 0.3 wrote rents its own trench](an-old-second-phase-rents-its-own-trench.md) | Cannot be fixed |
-| [A plan's cables alone pay some fees again](cables-alone-pay-some-fees-again.md) | Open |
-| [With no plan at hand, forcing guesses among cables on one line](forcing-with-no-plan-guesses-among-twins.md) | Open |
-| [Two bridges that fork just where two roads meet are taken to pass over them](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
+| [A plan with no cable forgets the rented duct that serves it](a-plan-with-no-cable-forgets-what-was-built.md) | Open |
+| [A status in an unknown language, under an unknown heading, counts as built](a-status-in-an-unknown-language-is-built.md) | Cannot be fixed |
+| [The bill of a file that 0.4 mispriced shows the new rate](an-old-bill-has-the-new-rate.md) | Open |
+| [An unknown word under `source` marks no exchange](an-unknown-mark-loses-an-exchange.md) | Open |
+| [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
+| [`NA` in a tariff has two readings](na-in-a-tariff-has-two-readings.md) | Open |
+| [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
 | [A banned drop took a neighbour's built one](a-ban-took-a-neighbours-built-drop.md) | Fixed |
 | [A ban by line took more than was named](a-ban-took-more-than-its-line.md) | Fixed |
 | [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
 | [A blank `serve` beside ones was a yes](a-blank-serve-beside-ones.md) | Fixed |
+| [A bridge over a bend was joined to it](a-bridge-over-a-bend-was-joined-to-it.md) | Fixed |
 | [A building whose outer way was tagged too was two sites](a-building-tagged-twice.md) | Fixed |
 | [A building's built drop was cut short, or passed over](a-built-drop-lost-to-a-neighbours.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
@@ -40,22 +42,29 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A forced route was paid for beside its built cable](a-forced-route-left-its-built-cable.md) | Fixed |
 | [A gnomonic system had two meanings](a-gnomonic-system-had-two-meanings.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
+| [A KML attribute's shown name was passed over](a-kml-fields-shown-name-was-passed-over.md) | Fixed |
 | [A later phase paid no rent for leased duct](a-later-phase-paid-no-rent.md) | Fixed |
+| [A later spelling of yes beat the first row](a-later-yes-beat-the-first-row.md) | Fixed |
 | [A layer with `kind` and `metres` passed for a plan](a-layer-passed-for-a-plan.md) | Fixed |
+| [A longer row for 1.1 priced the code 1.10](a-longer-row-took-code-1-10.md) | Fixed |
 | [A column that the user named did not count](a-named-column-did-not-count.md) | Fixed |
 | [A new exchange's old fee paid for its neighbour](a-new-exchanges-fee-paid-for-its-neighbour.md) | Fixed |
 | [A variant's new tariff lost to a row with more conditions, and "changed nothing"](a-new-tariff-lost-to-a-fuller-row.md) | Fixed |
+| [A northing under `X` moves the towns](a-northing-under-x-moves-the-towns.md) | Fixed |
 | [A place on a missing road named another, 600 m away](a-place-named-a-road-far-away.md) | Fixed |
 | [A formula's stored 0 was believed if the workbook said nothing of calculation](a-placeholder-with-no-word-of-calculation.md) | Fixed |
 | [A plan left out built cable that it needed](a-plan-left-out-the-built-drop-that-it-needed.md) | Fixed |
 | [A cost at a price for each premise was subtracted from another](a-priced-cost-was-subtracted.md) | Fixed |
 | [A tree from Python kept the figures of the solve that its graph came from](a-python-tree-kept-an-earlier-solves-figures.md) | Fixed |
+| [A comma within quotes after a space moved the later cells](a-quoted-comma-after-a-space-moved-cells.md) | Fixed |
 | [With `--transit` and no exchange, a reach took away the plan of one site alone](a-reach-took-a-lone-sites-plan-away.md) | Fixed |
 | [A column of remarks turned its rows of tariffs off, with only a warning](a-remark-turns-a-tariff-off.md) | Fixed |
 | [A user's attribute was lost, or taken for ours](a-renamed-attribute-took-anothers-place.md) | Fixed |
+| [After a restore, `resume` answered with the optimum of another file](a-restored-job-resumed-as-another-problem.md) | Fixed |
 | [A ring of built cable between towns was opened where the solver chose](a-ring-between-towns-was-opened-anywhere.md) | Fixed |
 | [An area to avoid whose ring was made of several lines held nothing](a-ring-of-several-lines-held-nothing.md) | Fixed |
 | [`--force` on a ring forced the whole ring](a-ring-was-forced-all-round.md) | Fixed |
+| [A rival's lone site paid no toll](a-rivals-lone-site-paid-no-toll.md) | Fixed |
 | [A road with a list of classes, or with both `class` and `highway`, got the price of any road](a-road-that-said-two-things.md) | Fixed |
 | [A road through a building was dug to its far wall](a-road-was-dug-to-a-buildings-far-wall.md) | Fixed |
 | [A road with an arc was skipped](a-road-with-an-arc-was-skipped.md) | Fixed |
@@ -79,11 +88,15 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [An edit of a prize that sites share missed the bill](an-edit-of-a-shared-prize-missed-the-bill.md) | Fixed |
 | [An instance that was saved again lost its legend, or was refused for its start](an-editor-lost-the-legend.md) | Fixed |
+| [An exchange was lost to a program's spelling of yes](an-exchange-was-lost-to-its-spelling.md) | Fixed |
+| [A second phase that 0.3 wrote rents its own trench](an-old-second-phase-rents-its-own-trench.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
 | [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
+| [A plan's cables alone pay some fees again](cables-alone-pay-some-fees-again.md) | Fixed |
 | [Exchanges marked `WAHR` or `x` were no exchanges, and `1,200` was 1 where rows leave out their last cells](cells-that-were-still-misread.md) | Fixed |
 | [`check` passed a false gap](check-passed-a-false-gap.md) | Fixed |
+| [The code 1.10 got the price of 1.1](code-1-10-got-the-price-of-1-1.md) | Fixed |
 | [Codes under `status_code` all counted as built](codes-under-status-code-were-built.md) | Fixed |
 | [`compare` lost all of a GeoPackage's sites if one had an attribute `cost`](compare-loses-all-sites.md) | Fixed |
 | [A GeoPackage's computed status was lost unsaid](computed-status-was-lost.md) | Fixed |
@@ -105,6 +118,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A site's drops depended on where ways were cut](drops-depend-on-where-ways-are-cut.md) | Fixed |
 | [Between towns, an earlier plan was stretched to whichever towns now had its ids](earlier-plan-matched-by-id.md) | Fixed |
 | [A plan that was edited by hand was still "the same, and that is proved"](edited-plan-compares-as-proved.md) | Fixed |
+| [Empty properties as a list lost a road](empty-properties-as-a-list-lost-a-road.md) | Fixed |
 | [A scrap of road beside an exchange made an island of the whole town](exchange-beside-a-scrap-of-road.md) | Fixed |
 | [Existing cable could not be linked where it crossed a road, or ran beside one](existing-cable-crossing-a-road.md) | Fixed |
 | [One more existing cable took a site's drops away, and so raised the optimum](existing-cable-took-drops-away.md) | Fixed |
@@ -116,6 +130,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A drop was laid across a railway that the tariffs forbade](forbidden-crossing-is-laid.md) | Fixed |
 | [`--tariff crosses:yes=never` still laid drops across a river that had a row of its own](forbidding-all-crossings-spared-a-river.md) | Fixed |
 | [Forcing a plan's own cable forced another on its line](forcing-a-laid-cable-forced-its-twin.md) | Fixed |
+| [With no plan at hand, forcing guesses among cables on one line](forcing-with-no-plan-guesses-among-twins.md) | Fixed |
 | [A gap in existing duct was neither reported nor closed](gap-in-a-duct.md) | Fixed |
 | [A GeoPackage's generated column was left out without a word](geopackage-computed-column-dropped.md) | Fixed |
 | [A GeoPackage's key `id` lost to a column `town`, and routes joined the wrong towns](geopackage-key-is-not-the-id.md) | Fixed |
@@ -125,11 +140,15 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A KML's placemarks were lost for their folder or their shape](kml-placemarks-were-lost.md) | Fixed |
 | [The table in a placemark's description was hidden, or lost letters](kml-table-was-misread.md) | Fixed |
 | [A job of 0.2 with a loosely written toll showed other edges after the upgrade](loose-tolls-changed-at-the-upgrade.md) | Fixed |
+| [Minus zero closed an edge](minus-zero-closed-an-edge.md) | Fixed |
+| [`NA` in a tariff turned its row off](na-in-a-tariff-turned-its-row-off.md) | Fixed |
 | [A name led to an earlier job, and `export --all` left jobs out, if the first peer was cut off or empty](name-resolved-at-a-cut-off-peer.md) | Fixed |
+| [The tariff for Naples priced every road](naples-priced-every-road.md) | Fixed |
 | [Cable called `New` beside `Existing` was free](new-cable-beside-existing-was-free.md) | Fixed |
 | [A customer at an exchange's own point paid no fee](no-fee-at-an-exchanges-own-point.md) | Fixed |
 | [`--column status=none` for one file freed another's planned cable](no-status-for-one-file-freed-anothers-planned-cable.md) | Fixed |
 | [No test would have seen a change in ties or fragments between releases](no-test-saw-ties-or-fragments-change.md) | Fixed |
+| [numpy's first heading was lost](numpys-first-heading-was-lost.md) | Fixed |
 | [`--crs` in degrees moved a GeoJSON that it was not meant for, or nothing](old-degrees-taken-for-the-wrong-file.md) | Fixed |
 | [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Fixed |
 | [One shape that was cut short made every route straight](one-bad-shape-straightened-every-route.md) | Fixed |
@@ -147,6 +166,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [On an undirected view of streets, Python called the dearer direction optimal](python-called-a-dear-edge-of-a-view-optimal.md) | Fixed |
 | [Python reported a negative optimal cost for weights of int32](python-cost-overflows.md) | Fixed |
 | [In a study of a multigraph, a change to one parallel edge hit all, or the wrong one](python-study-ignores-edge-keys.md) | Fixed |
+| [Quotes after a space stayed in the cell](quotes-after-a-space-stayed-in-the-cell.md) | Fixed |
 | [A revoked machine gave the fleet a job or a false proof, through a peer that had missed the revocation](revoked-machine-submits-through-one-peer.md) | Fixed |
 | [A road with a `layer`, or a `bridge` of "none", got no drops](road-on-a-layer-gets-no-drops.md) | Fixed |
 | [A road passed between two areas to avoid, and through a narrow one](road-passes-between-areas.md) | Fixed |
@@ -192,44 +212,57 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
-| [An empty machine at a moved keeper's address is taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Cannot be fixed |
-| [`may-wipe` says yes for a machine that is down, and holds the last copy of a search](may-wipe-overlooks-a-dead-machines-search.md) | Open |
+| [A life that is shorter than one step of a root adds nothing](one-long-step-begins-again.md) | Open |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
+| [The others pass `/readyz` before a returning machine has offered its longer search](ready-peers-overlook-a-longer-search.md) | Open |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
-| [A file that has rotted without a trace counts as a copy until it is read back](silent-rot-counts-as-a-copy.md) | Open |
+| [Snapshots of two disks take an answer back while its other holders are away](two-snapshots-take-an-answer-back.md) | Cannot be fixed |
 | [Behind one address a certificate was spliced from several peers' proofs](a-certificate-was-spliced-from-several-peers.md) | Fixed |
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
 | [A proved job left the list when its record was deleted](a-deleted-record-took-a-proved-job-off-the-list.md) | Fixed |
+| [A disk that was rolled back under its running peer was believed alone](a-disk-rolled-back-under-its-peer-had-an-heir.md) | Fixed |
+| [Exact work that reached a successor with a gap late stayed on one disk](a-gap-kept-exact-work-on-one-disk.md) | Fixed |
 | [A job whose every record was torn dropped out of the list of lost jobs](a-job-with-no-record-left-is-not-listed.md) | Fixed |
 | [A keeper counted before it held the files](a-keeper-counted-before-it-held-the-files.md) | Fixed |
 | [A peer that was only down during a revocation dropped its proofs, if it happened to ask a new machine](a-late-peer-asks-a-newcomer.md) | Fixed |
+| [A job's later record says less of its upload, and a listed job leaves the list](a-later-record-unsays-the-upload.md) | Fixed |
+| [Forgetting a resumed job deleted what a leaf had searched while it was cut off](a-leaf-dropped-a-forgotten-jobs-search.md) | Fixed |
+| [Empty peers said that there were no jobs, beside a live seed that held them](a-live-seed-passed-for-dead.md) | Fixed |
 | [Two guards of a plan's file went by the name as it was typed](a-log-behind-a-link-went-unseen.md) | Fixed |
 | [A job whose record was lost on every disk stopped the list](a-lost-job-stops-the-list.md) | Fixed |
 | [A plan over HTTP was of an older tree, for good](a-plan-over-http-was-of-an-older-tree.md) | Fixed |
 | [Under Slurm, a job that began before the last had ended started an empty fleet](a-quick-sbatch-started-an-empty-fleet.md) | Fixed |
+| [A fleet whose disks were all copied waited for ever for a machine that had been removed](a-removed-machine-stopped-a-copied-fleet.md) | Fixed |
 | [A requeue under Slurm started an empty fleet on other nodes](a-requeue-started-an-empty-fleet.md) | Fixed |
 | [A backup from a fleet's first days took answers back, and obeyed a revoked user](a-restored-sole-keeper-believed-itself.md) | Fixed |
 | [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
 | [A sound job was set aside when its one well peer was away for 15 s](a-short-absence-failed-a-sound-job.md) | Fixed |
+| [Wiped or stale peers retired a site that held every job, or was alive](a-site-was-retired-with-no-quorum.md) | Fixed |
 | [One retry with the ticket of a fleet that was gone stopped every list](a-stale-ticket-stops-the-list.md) | Fixed |
 | [Keepers that stood still now and then never moved a dead one's weight](a-stall-began-the-grace-again.md) | Fixed |
 | [A stopped job's plan was of an older tree, for 40 s](a-stopped-jobs-plan-was-of-an-older-tree.md) | Fixed |
+| [An empty machine at a moved keeper's address was taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Fixed |
 | [A queued job whose file was torn or deleted left the list without a word](a-torn-file-takes-a-queued-job-off-the-list.md) | Fixed |
 | [A peer that mended a torn plan wrote older ledgers over newer ones](a-torn-plan-put-older-ledgers-back.md) | Fixed |
 | [A plan that waited for its turn was only in memory, for minutes](a-waiting-plan-stays-off-the-disk.md) | Fixed |
 | [A job or a tree was acknowledged while its file was in one site](acknowledged-with-its-file-in-one-site.md) | Fixed |
 | [A keeper that nothing could reach kept its weight, since it answered at its old address](an-answer-from-an-old-address.md) | Fixed |
 | [What an earlier release stored was not used whole](an-earlier-release-was-not-used-whole.md) | Fixed |
+| [After `recover`, an export overwrote the last copy of a better tree](an-export-overwrote-a-better-one.md) | Fixed |
 | [An idle peer that came back from a cut of 3 s made a sound planner throw its presolve away](an-idle-peer-ousted-a-sound-planner.md) | Fixed |
+| [A stored job whose file began with `SECTION StartTree` could not be read](an-old-jobs-start-had-a-longer-name.md) | Fixed |
 | [A peer of 0.2 at a new address could not join an upgraded fleet](an-old-peer-at-a-new-address-stayed-alone.md) | Fixed |
+| [A deletion that no disk has yet frees the progress of the jobs before it](an-unsynced-forget-frees-a-lines-progress.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
+| [Restored keepers took answers back, though machines that they knew held them](copies-overlooked-their-roster.md) | Fixed |
 | [Frequent deaths kept a map from ever ending](deaths-keep-a-map-from-ending.md) | Fixed |
 | [`saves --drop ""` deleted a saved run](empty-name-drops-a-saved-run.md) | Fixed |
 | [A fleet refused to restore its own export](export-cannot-be-restored.md) | Fixed |
 | [On a full disk, writing a plan destroyed the old plan of that name](failed-write-destroys-the-old-plan.md) | Fixed |
 | [Peers whose disks took no writes deleted what their records still needed](failing-disks-delete-the-progress.md) | Fixed |
 | [Forgetting a resumed job deleted the search of a site that was away](forgetting-cost-a-line-its-late-progress.md) | Fixed |
+| [A site that had proved a job while it was away threw the proof away, if it heard of the deletion before the successor](forgetting-cost-a-line-its-late-proof.md) | Fixed |
 | [Forgetting a resumed job deleted its progress before the successor had stored it](forgetting-costs-the-successor.md) | Fixed |
 | [Peers that restarted on full disks could never make room](full-disks-could-not-restart.md) | Fixed |
 | [A fleet that might go back took files whose new lines changed nothing](idle-lines-break-the-way-back.md) | Fixed |
@@ -237,8 +270,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job was listed while its file was on no disk](listed-with-its-file-on-no-disk.md) | Fixed |
 | [Four machines returned from a cut of 5 s as four others died, and the five refused](majority-returns-into-a-loss.md) | Fixed |
 | [`may-wipe` counted deleted files, and those on hung disks](may-wipe-counted-from-memory.md) | Fixed |
+| [`may-wipe` took older ledgers for a copy of a longer search](may-wipe-overlooked-a-longer-search.md) | Fixed |
 | [`may-wipe` let the only copies of a search go](may-wipe-overlooked-a-search.md) | Fixed |
 | [`may-wipe` let the last copy of a file go, if its peer could not read it just then](may-wipe-overlooked-files-that-could-not-be-read.md) | Fixed |
+| [`may-wipe` said yes for a machine that was down, and held the last copy of a search](may-wipe-overlooks-a-dead-machines-search.md) | Fixed |
 | [A full disk still destroyed a plan that could not be renamed over](mounted-file-lost-on-a-full-disk.md) | Fixed |
 | [A fleet at `--protocol previous` took jobs that the previous release cannot read](new-files-break-the-way-back.md) | Fixed |
 | [`export` and `init` did not sync the folder that they had just made](new-folder-is-not-synced.md) | Fixed |
@@ -262,6 +297,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job that stopped during an upgrade can show two lower bounds](rival-ends-show-two-bounds.md) | Fixed |
 | [A few peers founded a fleet by themselves, and its jobs died with two of them](rival-founding-strands-a-job.md) | Fixed |
 | [A proof after rounding deleted a saved run with a cheaper tree](rounded-proof-deletes-a-cheaper-save.md) | Fixed |
+| [`may-wipe` counted a file that had rotted without a trace](silent-rot-counts-as-a-copy.md) | Fixed |
 | [A search began again if the disks took over 6 s to hand back its plan](slow-boot-loses-the-search.md) | Fixed |
 | [Small peers joined a fleet that had a large file, and the keepers could never change again](small-keepers-wedge-the-handover.md) | Fixed |
 | [During an upgrade, small peers kept no copy of a large search](small-peers-kept-no-search-in-an-upgrade.md) | Fixed |
@@ -270,6 +306,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`solve --resume` went back to a worse tree than the stopped run had printed](start-is-not-saved.md) | Fixed |
 | [A `Study` wrote its instance and its answers in place](study-writes-in-place.md) | Fixed |
 | [The page's plan of a rounded job could cost more than the figure beside it](the-page-kept-a-dearer-rounded-plan.md) | Fixed |
+| [Behind one address, the page's cost went back](the-pages-cost-went-back.md) | Fixed |
 | [A fleet that speaks version 9 keeps some of 0.2's faults](the-previous-protocol-keeps-its-faults.md) | Fixed |
 | [Restores and purges went unnoticed, and restarts passed for restores](the-times-of-files-stood-for-a-disks-history.md) | Fixed |
 | [A small peer whose plan was torn wrote less progress over its ledgers](torn-plan-takes-its-ledgers-along.md) | Fixed |
@@ -286,7 +323,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [Peers that have all missed a machine's revocation cannot tell it from the last of the fleet](a-thief-passes-for-an-operator.md) | Cannot be fixed |
+| [Peers that have all missed a machine's revocation cannot tell it from the last of the fleet](a-thief-passes-for-an-operator.md) | Open |
+| [A user who is revoked between `--rekey` and the restart keeps her new file](new-keys-undo-a-revocation.md) | Open |
 | [`revoke` from a backup missed a credential that followed a revocation which nobody had seen](a-token-follows-an-unseen-revocation.md) | Fixed |
 | [Adding a user again left a token that only looked expired](adding-a-user-again-left-the-old-token.md) | Fixed |
 | [A user who had had 115 tokens could not be revoked](an-often-renewed-user-could-not-be-revoked.md) | Fixed |
@@ -304,43 +342,50 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A revoked user cancelled, deleted and submitted jobs, at peers that had missed the revocation](revoked-user-changes-a-job.md) | Fixed |
 | [`user revoke shared` succeeded, and a shared token that had been changed went on working](revoking-shared-misses-a-changed-token.md) | Fixed |
 | [A peer whose machine had been suspended did not know that it had stood still, and obeyed a user who was revoked meanwhile](suspended-peer-obeys-a-revoked-user.md) | Fixed |
+| [The manual's way to change the shared token left the old one at machines with their own files](the-manual-left-the-old-shared-token.md) | Fixed |
 | [`revoke --unlisted` counted a peer of 0.2, which went on obeying the user](unlisted-revoke-succeeds-at-peers-that-ignore-it.md) | Fixed |
 
 ## Class 4: A crash, a hang, or memory without bound
 
 | Bug | State |
 |---|---|
-| [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Cannot be fixed |
-| [The record of an upload that broke off stays for good](a-broken-uploads-record-stays.md) | Open |
-| [A curve that runs out of memory may show no points](a-curve-short-of-memory-shows-no-points.md) | Open |
-| [The end of a job that its peer can only just read is never shown](a-failed-job-that-barely-fits-is-never-shown.md) | Open |
-| [A peer whose disk is full keeps every new file in memory](a-full-disk-fills-the-memory.md) | Open |
-| [A peer whose disk is full claims presolves and never starts them](a-full-disk-holds-an-easy-job-up.md) | Open |
-| [A peer whose limit on data leaves no room for one job's file aborts at every start](a-peer-short-of-memory-aborts-at-every-start.md) | Open |
-| [A small peer of many threads outgrows its memory on another peer's tasks](a-small-helper-outgrows-its-memory.md) | Open |
+| [A blackout that also costs one disk of three, or one site's disks of two, needs an operator](a-blackout-and-a-wipe-need-an-operator.md) | Cannot be fixed |
+| [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
+| [Under a limit on addresses, a peer of many threads fails a job that fits its memory](a-limit-on-addresses-fails-jobs-that-fit.md) | Open |
+| [A bare majority refuses if the machine of one of its keepers has just rebooted](a-rebooted-keeper-makes-no-bare-majority.md) | Cannot be fixed |
 | [A forged certificate can make the checker copy a wide clause at each edit](folds-copy-a-wide-clause.md) | Open |
-| [Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Cannot be fixed |
+| [Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
 | [An upload that broke off kept its memory, and its user's share](a-broken-upload-kept-memory-and-share.md) | Fixed |
+| [The record of an upload that broke off stayed for good](a-broken-uploads-record-stays.md) | Fixed |
 | [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
 | [An import that fitted the peer was refused for good](a-crowded-import-is-called-too-large.md) | Fixed |
+| [A curve that runs out of memory may show no points](a-curve-short-of-memory-shows-no-points.md) | Fixed |
 | [The page could not ban or force some drops](a-drop-was-not-found-by-its-site.md) | Fixed |
+| [The end of a job that its peer can only just read is never shown](a-failed-job-that-barely-fits-is-never-shown.md) | Fixed |
 | [A site's first cut had a dead arc, and a build with assertions panicked](a-first-cut-had-a-dead-arc.md) | Fixed |
 | [An upload that broke off after a change of keepers stayed on the list](a-floor-outlives-a-broken-upload.md) | Fixed |
 | [A forced route that was cut off named a vertex that the planner never made](a-forced-route-named-a-vertex-of-its-own.md) | Fixed |
+| [A peer whose disk is full keeps every new file in memory](a-full-disk-fills-the-memory.md) | Fixed |
+| [A peer whose disk is full claims presolves and never starts them](a-full-disk-holds-an-easy-job-up.md) | Fixed |
 | [A job was set aside for a cursor that a cancelled job had left](a-job-was-blamed-for-an-idle-cursor.md) | Fixed |
 | [A job was set aside for the memory of the job before it](a-job-was-blamed-for-the-last-ones-cursor.md) | Fixed |
+| [A KML number was text under its shown name](a-kml-number-was-text-under-its-shown-name.md) | Fixed |
 | [A million premises with revenues in cents were refused](a-million-revenues-were-refused.md) | Fixed |
+| [A solve under a limit on memory aborted now and then as a thread began](a-new-thread-aborted-a-solve.md) | Fixed |
 | [A peer that booted before its name server exited with the code that no supervisor restarts](a-passing-fault-ended-a-peer-for-good.md) | Fixed |
 | [A peer never got ready, over an infeasible job whose file was lost](a-peer-owed-a-verdict-that-it-could-not-check.md) | Fixed |
+| [A peer whose limit on data leaves no room for one job's file aborts at every start](a-peer-short-of-memory-aborts-at-every-start.md) | Fixed |
 | [A region that fell into many pieces showed a bound of 0 for minutes](a-piece-waited-and-no-bound-showed.md) | Fixed |
 | [A poll took a keeper's old boot for its new one, and its peer refused for ever](a-poll-took-an-old-boot-for-a-new-one.md) | Fixed |
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
+| [A bare majority waited for an operator if one of its peers had just been restarted](a-restarted-keeper-made-no-bare-majority.md) | Fixed |
 | [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
 | [A row of large stars stood still](a-row-of-stars-stood-still.md) | Fixed |
 | [A site that lost keys had added ended every peer for good](a-site-from-lost-keys-ended-every-peer.md) | Fixed |
 | [One site with hundreds of drops kept presolve from ending](a-site-with-many-drops-stood-still.md) | Fixed |
 | [A batch was refused for want of a quorum while the fleet was taking it](a-slow-disk-fails-a-batch.md) | Fixed |
+| [A small peer of many threads outgrows its memory on another peer's tasks](a-small-helper-outgrows-its-memory.md) | Fixed |
 | [A floor that nobody could reach stopped the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Fixed |
 | [Beside a job that must run alone, a lighter job could wait for ever](a-suspect-never-ends-its-turn.md) | Fixed |
 | [A town with duct, a reach and no exchange stood still](a-town-with-duct-stands-still.md) | Fixed |
@@ -384,11 +429,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A large place with a reach never converged](large-places-never-converged.md) | Fixed |
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
+| [A peer that had lost the added sites asked for them at one start only](lost-sites-were-asked-for-only-once.md) | Fixed |
 | [Many threads that began together, or one long step, took a peer past its `--memory`](many-threads-start-past-the-memory.md) | Fixed |
 | [`check` kept a copy of the graph for each `Detach`](moved-pieces-kept-their-memory.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
 | [Three kinds of upload took far more memory to read than their room](odd-files-outgrow-their-room.md) | Fixed |
 | [One planner's batch kept every other planner out](one-batch-keeps-other-users-out.md) | Fixed |
+| [After a restart, a fleet of one site refuses a job for good](one-site-waits-for-a-second.md) | Fixed |
 | [Very many parallel edges kept a trivial file busy for two minutes](parallel-edges-hang-the-first-tree.md) | Fixed |
 | [Peers that had each aborted once passed an easy job to and fro](peers-pass-a-presolve-to-and-fro.md) | Fixed |
 | [Asking for a large plan took a peer past its memory](plan-of-an-ordinary-file-outgrows-memory.md) | Fixed |
@@ -401,11 +448,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One user's many requests outgrew the memory, and kept others waiting](requests-at-once-outgrow-memory.md) | Fixed |
 | [A fine mesh whose root was restored did not get back to its bound](restored-mesh-never-got-back.md) | Fixed |
 | [`check` took the square of the refuted children of a node](retracting-took-the-square.md) | Fixed |
+| [`revoke` hung if the disk of the peer that it asked did](revoke-hung-with-its-peers-disk.md) | Fixed |
 | [On disks that took 1.7 s to sync, a running job could never be read](slow-disks-refuse-while-ready.md) | Fixed |
 | [A solve that outgrew its memory aborted, though it had a tree](solve-aborted-with-its-tree.md) | Fixed |
 | [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
 | [A peer that started, or caught up, read every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Fixed |
 | [The page timed a whole call, so on a slow line it never showed the jobs](the-page-timed-a-whole-call.md) | Fixed |
+| [The upgrade took a disk's last inodes, and no job could then be forgotten](the-upgrade-took-the-last-inodes.md) | Fixed |
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
 | [A thread waited for a task that it was in the middle of](thread-waited-for-its-own-task.md) | Fixed |
 | [A peer whose revocations were torn exited for good, if a site had been added](torn-revocations-lost-an-added-site.md) | Fixed |
@@ -413,6 +462,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Two keepers that had moved were heard in turn, and never taken in](two-moved-keepers-were-heard-in-turn.md) | Fixed |
 | [Two peers that beat in step swapped a lighter job, which hardly advanced](two-peers-swap-a-lighter-job.md) | Fixed |
 | [A peer with no memory for two rounds of tiles spun](two-rounds-without-room-spin.md) | Fixed |
+| [Two Slurm jobs of one site chose the same data directory](two-slurm-jobs-chose-one-directory.md) | Fixed |
 | [Tables of variants stalled a peer's whole API](variants-stall-the-whole-api.md) | Fixed |
 | [A what-if request took a peer to three times its memory](what-if-outgrows-memory.md) | Fixed |
 | [Wide sheets of tariffs held a peer's threads for minutes](wide-tariffs-block-every-import.md) | Fixed |
@@ -422,13 +472,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Open |
 | [One user's batch of maps takes the helpers that another user's map is due](a-batch-of-maps-takes-another-users-helpers.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
-| [A plan that costs nothing may be left unproved](a-free-plan-is-left-unproved.md) | Open |
-| [A name that looks like an id is not found](a-name-that-looks-like-an-id-is-not-found.md) | Open |
 | [A penalty with which the tolls just fit refuses a map](a-penalty-that-just-fits-refuses-a-map.md) | Open |
+| [A retry across an upgrade from 0.3 makes a second job, if it has `round` and a huge prize](a-retry-with-a-huge-prize-makes-a-twin.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
-| [A variant's rounding grows finer each time](a-variants-rounding-grows-finer.md) | Open |
 | [While a new answer waits for its file's second copy, the last one is refused too](a-waiting-answer-hides-the-last.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
@@ -436,27 +485,34 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
 | [Python refuses huge floats](python-refuses-huge-floats.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
-| [After some use, a peer with the least `--memory` asks no larger one for a job's edges](the-smallest-peers-cannot-ask-for-edges.md) | Open |
 | [Three peers set aside a map that one of the same size proves alone](three-peers-fail-a-job-that-one-proves.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [A batch was half submitted](a-batch-was-half-submitted.md) | Fixed |
 | [On a slow line a batch's probes took the place of its files, and an upload that broke late was not sent again](a-batchs-probes-filled-its-line.md) | Fixed |
 | [After a blackout, a small peer refused for good a file that the fleet takes](a-blackout-made-a-file-too-large.md) | Fixed |
 | [A blank `location_id` was refused as a repeat](a-blank-address-id-was-a-repeat.md) | Fixed |
+| [A built drop lost its site](a-built-drop-lost-its-site.md) | Fixed |
 | [On a busy machine, a peer grew by more than its test allowed](a-busy-peer-grows-by-a-mebibyte.md) | Fixed |
 | [A certificate that can never come passed for an outage](a-certificate-that-cannot-come-passed-for-an-outage.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
+| [A job that was placed in another site could wait two seconds for its file](a-claim-overtook-its-job-at-the-gateway.md) | Fixed |
+| [Behind one address, a command stays with a peer that is cut off](a-command-stays-with-a-cut-off-peer.md) | Fixed |
 | [A copied directory believed that it had missed a machine's revocation](a-copied-disk-took-itself-for-late.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
+| [A crash took back a bound that `solve` had shown, and a draft that it had made](a-crash-takes-back-a-shown-bound.md) | Fixed |
 | [A curve misread its flags](a-curve-misread-its-flags.md) | Fixed |
 | [A curve outran its time limit](a-curve-outran-its-time-limit.md) | Fixed |
 | [A test took one run's longest wait in a cut for a certainty](a-cuts-longest-wait-was-one-draw.md) | Fixed |
 | [The simulator holds the fleet to a deletion that damage took from every disk](a-deletion-that-no-disk-kept.md) | Fixed |
+| [A long download that breaks off is not tried again](a-download-that-breaks-off-is-not-tried-again.md) | Fixed |
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
 | [A file that packs to over 1 GiB was never stored](a-file-over-a-gibibyte-was-never-stored.md) | Fixed |
 | [A file picker closed the form for a new job](a-file-picker-closed-the-form.md) | Fixed |
+| [A filtered plan in two layers was refused](a-filtered-plan-in-two-layers-was-refused.md) | Fixed |
 | [A forgotten job passed for an outage](a-forgotten-job-passed-for-an-outage.md) | Fixed |
 | [A fleet that is founded while peers stall has too few keepers at first](a-founding-leaves-out-stalled-peers.md) | Fixed |
+| [A plan that costs nothing may be left unproved](a-free-plan-is-left-unproved.md) | Fixed |
+| [Behind one address, a frozen peer's handshake is waited for](a-frozen-handshake-is-waited-for.md) | Fixed |
 | [A peer that started with its fleet stayed alone for seven seconds](a-gateway-is-left-alone-at-the-start.md) | Fixed |
 | [A large site's gateway can stand in for a keeper, so that the keepers change once more](a-gateway-stands-in-for-a-keeper.md) | Fixed |
 | [A job that was handed on before its summary arrived waited for a rescue](a-gift-before-its-summary-was-dropped.md) | Fixed |
@@ -469,10 +525,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a blackout, a keeper could send long votes abroad for a moment](a-keeper-sends-long-votes-after-a-blackout.md) | Fixed |
 | [A large city showed no tree](a-large-city-showed-no-tree.md) | Fixed |
 | [One finely drawn outline kept `import` busy for minutes](a-large-outline-took-minutes.md) | Fixed |
+| [A layer in UTF-16 was said to have no sites](a-layer-in-utf-16-had-no-sites.md) | Fixed |
 | [A planner that was a leaf found helpers in one site only](a-leaf-found-helpers-in-one-site.md) | Fixed |
 | [A machine with a presolve on all its threads looked idle](a-machine-with-a-presolve-looked-idle.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
+| [A dead machine left the list when a live one moved to its address](a-moved-machine-hid-a-dead-one.md) | Fixed |
 | [A job's name broke the plot of variants](a-name-broke-a-plot.md) | Fixed |
+| [A name that looks like an id is not found](a-name-that-looks-like-an-id-is-not-found.md) | Fixed |
 | [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
 | [A peer waited for a file that its new feeder had already](a-new-feeder-offered-nothing.md) | Fixed |
 | [A peer that became a leaf while it caught up stayed unready](a-new-leaf-waits-for-a-checkpoint.md) | Fixed |
@@ -480,11 +539,15 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that had been paused advised `gridwise recover`, while every keeper lived](a-paused-peer-advised-a-recovery.md) | Fixed |
 | [A peer waited for ever to store the end of a job whose file was lost](a-peer-waits-to-store-an-end-without-a-file.md) | Fixed |
 | [A penalty that no plan needs refused a map with sites](a-penalty-overflowed-the-tolls.md) | Fixed |
+| [A plan as a Shapefile was taken for one from 0.3](a-plan-as-a-shapefile-was-taken-for-an-old-one.md) | Fixed |
 | [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
+| [A peer that fetched a job's answer made the job unreadable](a-refill-made-a-job-unreadable.md) | Fixed |
 | [A refused cancellation cancelled](a-refused-cancel-cancelled.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [After a restart of every peer, answers waited for files that one site held](a-restart-makes-answers-wait-for-files.md) | Fixed |
+| [After a stopped job was restored, `may-wipe` never said yes for a machine that was down](a-restored-job-barred-a-dead-machines-wipe.md) | Fixed |
 | [A restored job got a second successor](a-restored-job-got-a-second-successor.md) | Fixed |
+| [A variant that is tried again on the page is two jobs](a-retried-variant-is-two-jobs.md) | Fixed |
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
 | [A retry with prizes and `round` became a second job after the upgrade](a-retry-with-rounded-prizes-made-a-twin.md) | Fixed |
 | [While a large site returned, its relays were made keepers and then replaced again](a-returning-site-changed-its-keepers-twice.md) | Fixed |
@@ -495,6 +558,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A star with prizes and no root took the square of its size](a-star-with-prizes-took-the-square.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
 | [A job that had stopped at its gap was shown with a tree far outside it](a-stop-outran-its-tree.md) | Fixed |
+| [A successor that was stopped at once showed `nodes: 0` for good](a-stopped-successor-showed-no-nodes.md) | Fixed |
 | [`plan` forgot that costs were rounded](a-stored-plan-lost-its-rounding.md) | Fixed |
 | [A stream of easy jobs beside heavier searches was begun, but hardly finished](a-stream-begins-more-than-it-finishes.md) | Fixed |
 | [A stream of easy jobs now and then finishes a little less than its share](a-stream-falls-just-short-of-its-share.md) | Fixed |
@@ -504,11 +568,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
 | [Cable was laid to a town at 0,0](a-town-at-0-0.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
+| [A variant's rounding grows finer each time](a-variants-rounding-grows-finer.md) | Fixed |
 | [Votes and probes waited behind a large tree](a-vote-waited-behind-a-large-tree.md) | Fixed |
 | [A job that was being watched became unreadable when its file dropped to one site](a-watched-job-became-unreadable.md) | Fixed |
 | [A wide reach was refused for repeated lines that were not there](a-wide-reach-was-blamed-on-lines.md) | Fixed |
 | [On slow disks, a wiped site refused for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Fixed |
 | [A peer that woke from a pause brought a dead peer's claims back](a-woken-peer-revived-dead-claims.md) | Fixed |
+| [An apostrophe was taken for an unknown language](an-apostrophe-was-taken-for-a-language.md) | Fixed |
 | [An easy job that came just as memory ran short now and then took over 3 s](an-easy-job-meets-a-shortage.md) | Fixed |
 | [Behind a young batch, an easy job could wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Fixed |
 | [The bill of a target with no plan said that it was queued](an-empty-bill-said-queued.md) | Fixed |
@@ -520,15 +586,18 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |
 | ["Ban it" named a whole cable, and banned one spot](ban-names-a-cable-and-bans-a-spot.md) | Fixed |
 | [`bench` said "0 wrong" of an answer that it had held against nothing](bench-ignores-the-optima.md) | Fixed |
+| [`bench` quoted another file's error](bench-quoted-another-files-error.md) | Fixed |
 | [A blackout started a job's time limit again, if it had no checkpoint](blackout-starts-a-time-limit-again.md) | Fixed |
 | [Cable in Oklahoma and Texas was refused](cable-in-oklahoma-was-refused.md) | Fixed |
 | [A peer that was behind cancelled a job that had ended, refused to forget one, or imposed a second limit on a resumed one](cancel-rewrites-an-ended-job.md) | Fixed |
 | [A fleet served a certificate that `check` rejects](certificate-holds-a-replaced-plan.md) | Fixed |
 | [A peer whose audit log was full went on making changes](change-goes-on-without-its-audit-line.md) | Fixed |
+| [On a slow disk, checkpoints keep the rest of a batch from being stored](checkpoints-starve-a-batch-on-a-slow-disk.md) | Fixed |
 | [`compare` matched sites by the numbers of their rows](compare-matches-sites-by-row.md) | Fixed |
 | [`compare` counted a whole straight cable as new if one end had moved by 3.3 m](compare-misses-cables-within-3-m.md) | Fixed |
 | [`certify` or `certificate` in a config beat `--no-verify`](config-certifies-against-no-verify.md) | Fixed |
 | [A key at the top of a config beat the command's own table, or stopped the command](config-table-loses-to-the-top.md) | Fixed |
+| [Behind one address, Ctrl-C in Python may leave the job running](ctrl-c-leaves-a-job-behind-one-address.md) | Fixed |
 | [After a very dear start, every command on the job failed](dear-start-locks-the-client-out.md) | Fixed |
 | [A dense LP went on for many iterations after a stop](dense-lp-delays-the-stop.md) | Fixed |
 | [A site got no drop to its second nearest road](drop-to-a-second-road-left-out.md) | Fixed |
@@ -566,6 +635,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A map with no exchange was not rooted once its tolls were lean, and its proof stalled](lean-tolls-lose-the-rooting.md) | Fixed |
 | [A job that outgrows the small peers can make many of them run short at once](many-small-peers-try-a-large-job.md) | Fixed |
 | [`may-wipe` never freed a leaf, and a new peer denied that a machine existed](may-wipe-did-not-ask-the-fleet.md) | Fixed |
+| [`--rekey` with no `authority.toml` dropped the `--names`](new-keys-for-a-lost-authority-lost-the-names.md) | Fixed |
 | [A job that fitted no peer waited for as long as any peer spoke the previous protocol](nothing-is-set-aside-during-an-upgrade.md) | Fixed |
 | [Inventories that were over shut out new ones](old-inventories-shut-out-new-ones.md) | Fixed |
 | [A link that failed as the fleet was founded left one site refusing](one-broken-link-silenced-a-site.md) | Fixed |
@@ -583,6 +653,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A site that lacked twenty jobs compared each of them eight times](passes-repeat-each-other.md) | Fixed |
 | [`plan` refused every answer and plan of 0.2](plan-refused-the-answers-of-0-2.md) | Fixed |
 | [The check of probing took the square of the sites that share two places](probing-searched-a-masts-clauses.md) | Fixed |
+| [Python kept step with a balancer](python-kept-step-with-a-balancer.md) | Fixed |
 | [Through a tunnel, Python sent a file to peer after peer while the first copy was on its way](python-raced-its-own-upload.md) | Fixed |
 | [Python took the refusal of a large file for an outage](python-took-a-refusal-for-an-outage.md) | Fixed |
 | [Python's `verify=True` ran without the checker](python-verify-is-switched-off.md) | Fixed |
@@ -616,11 +687,17 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A solve that started from its own plan ended worse than that plan](start-from-a-plan-ends-worse.md) | Fixed |
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |
 | [Tests paused a peer, and went on before it had stopped](tests-signal-a-peer-and-do-not-wait.md) | Fixed |
+| [The promise of throughput left out presolve, which is all of a real map's solve](the-fifth-promise-left-out-presolve.md) | Fixed |
 | [Behind one address, the page's download of a certificate failed](the-page-asked-another-peer-for-a-certificate.md) | Fixed |
 | [The page dropped fields, and took no Shapefile of towns](the-page-dropped-fields.md) | Fixed |
 | [The page offered a banned cable, and named false causes](the-page-named-false-causes.md) | Fixed |
+| [The page needed a newer browser for maps and files](the-page-needed-a-newer-browser.md) | Fixed |
 | [The page parsed every rounded job again](the-page-parsed-every-rounded-job-again.md) | Fixed |
+| [The page waited up to an hour for a frozen peer](the-page-waited-for-a-frozen-peer.md) | Fixed |
 | [The smallest job of a batch now and then pays for another job's turn](the-smallest-job-pays-for-anothers-turn.md) | Fixed |
+| [After some use, a peer with the least `--memory` asks no larger one for a job's edges](the-smallest-peers-cannot-ask-for-edges.md) | Fixed |
+| [After an upgrade from 0.3, a fleet was dark for two syncs a job](the-upgrade-converted-before-it-served.md) | Fixed |
+| [After the upgrade, a restored line's later jobs had lost their links](the-upgrade-unlinked-a-restored-line.md) | Fixed |
 | [An LP that had settled left a group cut off for some rounds](threads-leave-a-group-cut-off-for-some-rounds.md) | Fixed |
 | [One line end changed the cost of an old file, and nothing said why](tolls-become-comments-unsaid.md) | Fixed |
 | [Between towns, lengths were on a sphere](town-lengths-on-a-sphere.md) | Fixed |
@@ -629,5 +706,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A variant took memory by the highest number of a vertex](variants-took-memory-by-the-highest-number.md) | Fixed |
 | [what-if dropped its phases unsaid](what-if-dropped-phases-unsaid.md) | Fixed |
 | [An original with no plan had no proved variant](what-if-of-an-infeasible-original.md) | Fixed |
+| [`what-if` read a pipe twice](what-if-read-a-pipe-twice.md) | Fixed |
 | [On a real graph, throughput counted as under 90% while every worker was busy](work-has-no-one-unit.md) | Fixed |
 | [A clock that had been ahead pinned a machine to its old address](wrong-clock-spoils-the-machine-list.md) | Fixed |

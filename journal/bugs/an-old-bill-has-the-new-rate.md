@@ -1,6 +1,6 @@
 # The bill of a file that 0.4 mispriced shows the new rate
 
-Class 4. Open. Found by the outside test of the clients' fixes.
+Class 1. Open. Found by the outside test of the clients' fixes.
 
 **Seen.** 0.4 [gave the code 1.10 the price of 1.1](code-1-10-got-the-price-of-1-1.md). The bill of such a file has 1,000 m at a rate of 2 for 8,999.98, and calls 6,999.98 rounding. Its variants have the right price.
 

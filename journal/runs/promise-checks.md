@@ -438,3 +438,10 @@ All 760 jobs were acknowledged, with no refusal and no false death. A copy that 
 
 Seed 408006350, each part once, on ten shared cores: 40 runs, 3,370 jobs, 107,474 calls and 906 faults. The upgrades began from 0.3.
 P21 broke in `absences` and `return-into-a-loss`, as at the earlier checks, where [it gives way to P2](../bugs/old-disk-takes-a-read-back.md). The other 38 held.
+
+## At dfd2a1e8
+
+Seed 689355170, each part once, on nine cores: 40 runs, 3,584 jobs, 109,293 calls and 952 faults. None broke. The upgrades began from 0.4, and with the next seed from 0.3.
+The check's blackouts keep `/dev/shm`, so its peers return as [heirs](../heirs.md), and not as after a reboot.
+
+Of 354 reproducers 352 held. [One showed](../bugs/three-peers-fail-a-job-that-one-proves.md), and `a-short-absence-fails-a-sound-job` could not set its scene: it needs peers that abort at every start under a limit on data, and [they no longer do](../bugs/a-peer-short-of-memory-aborts-at-every-start.md).

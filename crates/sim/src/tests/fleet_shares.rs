@@ -2,7 +2,7 @@
 
 use super::stage::{Stage, job};
 use crate::setup::options;
-use protocol::{JobId, JobOptions, Status};
+use protocol::{JobId, JobOptions, Site, Status};
 use std::time::Duration;
 
 const NODE: Duration = Duration::from_millis(50);
@@ -57,16 +57,35 @@ fn one_users_light_search_does_not_give_anothers_peers_to_a_presolve() {
     assert!((0.35..0.75).contains(&share), "{share}");
 }
 
-#[test]
-fn a_shared_presolve_gets_its_users_half_beside_anothers_batch() {
+/// The first site has the rest of eight machines.
+fn gets_its_half_beside_a_batch(sites: Site, per_site: usize) {
     let subjects = (0..7).map(|it| job(1 + 2 * it, 0).with_tiles(100, 1000));
-    let mut fleet = Stage::new(2, 4, NODE, subjects.chain([job(1, 0).with_tiles(400, 3)]).collect());
+    let mut fleet =
+        Stage::new(sites, per_site, NODE, subjects.chain([job(1, 0).with_tiles(400, 3)]).collect());
+    while fleet.ranked.len() < 8 {
+        let machine = fleet.world.add_machine(0, 1, vec![0]);
+        fleet.world.boot(machine);
+        fleet.ranked.push(machine);
+        fleet.wait(4.0);
+    }
     (0..7).for_each(|subject| _ = add(&mut fleet, subject, "ann", 0));
     fleet.wait(8.0);
     let bobs = add(&mut fleet, 7, "bob", 0);
     // Four machines take 15 s.
     fleet.wait(25.0);
     assert_eq!(fleet.answer_for(bobs).status, Status::Optimal, "it has too few machines");
+}
+
+#[test]
+fn a_shared_presolve_gets_its_users_half_beside_anothers_batch() {
+    gets_its_half_beside_a_batch(2, 4);
+}
+
+#[test]
+fn so_it_does_in_uneven_sites() {
+    known::fails("a-batch-of-maps-takes-another-users-helpers", "it has too few machines", || {
+        gets_its_half_beside_a_batch(3, 1);
+    });
 }
 
 #[test]
