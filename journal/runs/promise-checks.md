@@ -445,3 +445,4 @@ Seed 689355170, each part once, on nine cores: 40 runs, 3,584 jobs, 109,293 call
 The check's blackouts keep `/dev/shm`, so its peers return as [heirs](../heirs.md), and not as after a reboot.
 
 Of 354 reproducers 352 held. [One showed](../bugs/three-peers-fail-a-job-that-one-proves.md), and `a-short-absence-fails-a-sound-job` could not set its scene: it needs peers that abort at every start under a limit on data, and [they no longer do](../bugs/a-peer-short-of-memory-aborts-at-every-start.md).
+Someone who wrote neither set the limit later in a copy, so that they abort again. That copy shows with 0.4 and holds here, in one run each. `crates/sim/src/tests/absences.rs` holds the same promise.
