@@ -1,11 +1,16 @@
-# `NA` in a tariff has two readings
+# `NA` in a tariff had two readings
 
-Class 1. Open. Found by the outside test of the clients' fixes.
+Class 1. Fixed. Found by the outside test of the clients' fixes.
 
-**Seen.** An `NA`, `NULL` or `-` that means a blank turns its row off if its column also has a `*` or an empty cell. `import` warns that the row priced nothing. A real `NA` among `EMEA` and `APAC`, with no such cell, matches anything, which `import` says.
+**Seen.** An `NA`, `NULL` or `-` that meant a blank turned its row off if its column also had a `*` or an empty cell. `None` and `—` always did. A real `NA` among `EMEA` and `APAC`, with no such cell, matched anything.
 
-**Cause.** The sheet alone does not say which is meant.
+**Cause.** The sheet alone does not always say which is meant, and the reader guessed.
 
-**Fix.** None yet. To ask the roads fails both ways: R writes `NA` in their blanks too, and a town outside the region has none. To refuse every such sheet would refuse ordinary ones.
+**Fix.** Where it does not, both readings are kept (`price/blanks.rs`). Each road, cable and kind of drop is priced both ways, and the import is refused if any price differs.
+A word is a value where the sheet has the same row without it, so there is a way to say either. Any word that a row for drops asks for is in doubt too, since drops have no attributes. That finds `any` with no list.
 
-**Test.** `na_beside_a_star_turns_no_row_off` in `crates/maps/tests/imports/spellings.rs`, an expected failure.
+To ask only the roads fails both ways: R writes `NA` in their blanks too, and a town outside the region has none.
+
+**Test.** `a_word_with_two_readings_is_refused_where_they_differ` and `a_sheet_with_some_blanks_respelt_costs_the_same_or_is_refused` in `crates/maps/tests/imports/blanks.rs`.
+
+**Cost.** A sheet with a real `NA` mostly needs a row for the rest. With a doubtful word, lines are priced twice.

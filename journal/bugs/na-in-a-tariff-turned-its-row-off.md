@@ -8,6 +8,6 @@ Class 1. Fixed. Found by the outside test of clients.
 
 **Fix.** So do these words, in a column that has neither, and `import` says so. Beside a real blank, `NA` may be a province. `none` and `NAT` are always values.
 
-**Test.** `a_programs_blank_in_a_tariff_matches_anything` in `crates/maps/tests/imports/spellings.rs`.
+**Test.** `a_programs_blank_in_a_tariff_matches_anything` in `crates/maps/tests/imports/blanks.rs`.
 
-**Cost.** In a column with no blank, a row for a real `NA` [may also price what no other row does](na-in-a-tariff-has-two-readings.md).
+**Cost.** A row for a real `NA` [then priced what no other row did](na-in-a-tariff-has-two-readings.md), which is fixed too.

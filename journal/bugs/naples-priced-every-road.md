@@ -6,8 +6,8 @@ Class 1. Fixed. Found by the outside test of the clients' fixes.
 
 **Cause.** [`NA` had become a blank](na-in-a-tariff-turned-its-row-off.md) in any column with no empty cell.
 
-**Fix.** Among codes of two capitals it is one, unless the row for drops has it. Such a word is also a value where it would hide the row for `other` in a sheet with one attribute.
+**Fix.** Among names, `NA` [has both readings](na-in-a-tariff-has-two-readings.md), and the sheet is refused if they differ. To take it for a value among codes of two capitals misread the blanks that R wrote there.
 
-**Test.** `na_among_provinces_is_a_province` in `crates/maps/tests/imports/spellings.rs`.
+**Test.** `na_among_provinces_is_a_province` in `crates/maps/tests/imports/blanks.rs`.
 
-**Cost.** A blank that R wrote among such codes is a value again, if the sheet has no row for drops.
+**Cost.** Such a sheet needs a row for whatever its provinces do not cover.

@@ -42,7 +42,7 @@ pub struct Args {
     decimal_mark: Vec<String>,
 
     /// What your file calls a column, such as premises=flats, id=REF, cost=EUR, status=PHASE, class=KIND or shape=WAY.
-    /// shape=none says that there is no such column, and status=none that what is in doubt is built
+    /// shape=none or source=none says that there is no such column, and status=none that what is in doubt is built
     #[arg(long, value_name = "COLUMN=HEADING")]
     column: Vec<String>,
 

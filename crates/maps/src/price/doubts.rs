@@ -31,9 +31,9 @@ const OF_ROADS: &[&str] = &[
 impl Tariffs {
     /// Once all roads and cables have their prices. One sheet often serves many maps, so a row that is for nothing here
     /// is only a finding. A column or a barrier that is nowhere may be misspelt, and is also returned as a warning.
-    pub fn report_unused(&self, barriers: &[Barrier], report: &mut Report) -> Result<Vec<String>, String> {
+    pub fn report_unused(&self, all: &[Barrier], report: &mut Report) -> Result<Vec<String>, String> {
         let (tally, kinds) = (self.tally.read().clone(), self.kinds.as_deref());
-        let mut barriers: HashSet<_> = barriers.iter().map(|(kind, _)| &**kind).collect();
+        let mut barriers: HashSet<_> = all.iter().map(|(kind, _)| &**kind).collect();
         let (mut columns, mut warnings) = (BTreeSet::new(), Vec::new());
         if let Some(kind) = self.dearest_kind().filter(|_| barriers.contains(barriers::UNKNOWN)) {
             warnings.push(format!(
@@ -76,7 +76,7 @@ impl Tariffs {
             self.refuse_remarks(&columns)?;
             warnings.push(format!("{words} price nothing. A column of remarks is called `comment`."));
         }
-        Ok(warnings)
+        self.require_one_reading(all).map(|()| warnings)
     }
 
     /// A column that no road has may hold remarks, and its rows would then be off by mistake. It is surely a condition where it

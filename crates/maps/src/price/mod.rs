@@ -2,6 +2,7 @@
 
 pub mod avoid;
 pub mod barriers;
+mod blanks;
 mod change;
 mod doubts;
 mod fees;

@@ -55,9 +55,8 @@ impl Tariffs {
             Line::Road(..) => self.best_of_plain(Line::Road(class, fields)),
             _ => self.best_of_plain(Line::Existing(fields)),
         };
-        let price = |rows: &Vec<usize>| match (rows.first(), line) {
-            (None, Line::Existing(_)) => 0.0,
-            (first, _) => self.price(first.map(|&place| &self.rows[place])).amount().unwrap_or(f64::INFINITY),
+        let price = |rows: &Vec<usize>| {
+            self.amount(line, rows.first().map(|&place| &self.rows[place])).unwrap_or(f64::INFINITY)
         };
         self.readings(class, fields).iter().map(rows).max_by(|one, other| price(one).total_cmp(&price(other)))
     }

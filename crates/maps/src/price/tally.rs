@@ -20,6 +20,8 @@ pub struct Tally {
     pub(super) classes: HashSet<String>,
     /// Whether some road fits no row.
     pub(super) has_unlisted: bool,
+    /// Those that hold for a line whose price depends on how the sheet is read, by their numbers in the sheet.
+    pub(super) disputed: BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -28,6 +30,12 @@ pub struct Shared(RwLock<Tally>);
 impl Shared {
     pub fn read(&self) -> RwLockReadGuard<'_, Tally> {
         self.0.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn dispute(&self, row: usize) {
+        if !self.read().disputed.contains(&row) {
+            self.0.write().unwrap_or_else(PoisonError::into_inner).disputed.insert(row);
+        }
     }
 
     /// `rows` are those that fit the line and rank highest. The first holds. Few lines bring any news, so threads seldom wait.
@@ -47,7 +55,7 @@ impl Clone for Shared {
 }
 
 impl Tally {
-    fn includes(&self, Self { priced, lost, attributes, classes, has_unlisted }: &Self) -> bool {
+    fn includes(&self, Self { priced, lost, attributes, classes, has_unlisted, .. }: &Self) -> bool {
         priced.is_subset(&self.priced)
             && lost
                 .iter()

@@ -3,7 +3,7 @@
 use super::barriers::UNKNOWN;
 use super::role::Role;
 use super::row::{self, Line, Tariff};
-use super::{fees, tally};
+use super::{blanks, fees, tally};
 use crate::earth::Position;
 use crate::error::quote;
 use crate::hashing::HashSet;
@@ -29,6 +29,8 @@ pub struct Tariffs {
     pub fees: fees::Fees,
     #[serde(skip)]
     pub(super) tally: tally::Shared,
+    #[serde(skip)]
+    pub(super) other: Option<Box<blanks::OtherReading>>,
 }
 
 #[derive(Clone, Copy)]
@@ -173,7 +175,21 @@ impl Tariffs {
     fn counted(&self, line: Line) -> Option<&Tariff> {
         let best = self.best(line);
         self.tally.count(line, &best);
-        best.first().map(|&place| &self.rows[place])
+        let own = best.first().map(|&place| &self.rows[place]);
+        if let Some(other) = self.other.as_ref().map(|other| other.tariffs.row_of(line))
+            && self.amount(line, own) != self.amount(line, other)
+        {
+            own.into_iter().chain(other).for_each(|row| self.tally.dispute(row.row));
+        }
+        own
+    }
+
+    /// What a line pays by this row, or with none.
+    pub(super) fn amount(&self, line: Line, row: Option<&Tariff>) -> Option<f64> {
+        match (row, line) {
+            (None, Line::Existing(_)) => Some(0.0),
+            _ => self.price(row).amount(),
+        }
     }
 
     pub(super) fn price(&self, row: Option<&Tariff>) -> Price {

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod choice;
+mod exchanges;
 pub mod gis;
 pub mod given;
 pub mod ledger;

@@ -1,6 +1,5 @@
 //! The towns or sites that a plan is for: rows of a sheet, points, or buildings. Each of them is in the plan, served or not.
 
-use super::addresses;
 use super::gis::{Crs, Dataset, Format, Geometry, Purpose, Reader, Shape, Stated, strip_plan};
 use super::place::Outline;
 use super::sheet::columns::{
@@ -8,6 +7,8 @@ use super::sheet::columns::{
 };
 use super::site::Site;
 use super::table::{Cell, Hints, Numbers, Row, Table, yes_or_no};
+use super::word::is_blank;
+use super::{addresses, exchanges};
 use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::error::quote;
@@ -15,8 +16,6 @@ use crate::hashing::HashMap;
 use geo::Centroid;
 use steiner::format::Amount;
 
-/// In a column `source` these are meant to mark exchanges, and do not say where the data is from.
-const MARKS: &[&str] = &["x", "✓", "✔", "*", "+", "j", "si", "exchange", "source"];
 const BYTES_PER_ROW: usize = 800;
 /// So many rows, from all over a sheet, show how its axes lie.
 const SAMPLE_ROWS: usize = 20;
@@ -62,17 +61,8 @@ impl<'a> Sites<'a> {
         budget.spend(table.rows.len().saturating_mul(BYTES_PER_ROW + 8 * letters))?;
         let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);
         let (revenues, axes) = (table.numbers(REVENUE), [X, Y].map(|axis| table.numbers(axis)));
-        // Many layers say under this name where their data is from.
-        let sources =
-            || table.rows.iter().map(|row| table.cell(row, SOURCE).text).filter(|text| !text.is_empty());
-        let is_one =
-            |text: &str| text.replace(',', ".").parse().is_ok_and(|own: f64| [1.0, -1.0].contains(&own));
-        let is_flag =
-            |text: &str| yes_or_no(text).is_some() || is_one(text) || MARKS.contains(&&*text.to_lowercase());
-        let has_sources = sources().next().is_none() || sources().any(is_flag);
-        if !has_sources {
-            table.account.note("has no exchange: its `source` column holds no 1 or 0");
-        }
+        let has_sources = exchanges::are_marked(&table, hints.columns.of(form, SOURCE).is_some())?
+            && !hints.columns.denies(form, SOURCE);
         let reading = Reading {
             table: &table,
             form,
@@ -140,7 +130,7 @@ impl Reading<'_> {
         let french = || addresses::french_name(&fields);
         let name = text(NAME).or_else(address).or_else(french).unwrap_or_else(|| id.clone());
         strip_plan(&mut fields);
-        let is_source = self.has_sources && cell(SOURCE).flag()? == Some(true);
+        let is_source = self.has_sources && is_exchange(&cell(SOURCE))?;
         for &column in
             self.form.columns.iter().filter(|&&own| own != SOURCE || (self.has_sources && !self.is_osm))
         {
@@ -250,6 +240,13 @@ impl Reading<'_> {
         );
         Some(ImportError::in_file(table.file, fault))
     }
+}
+
+fn is_exchange(cell: &Cell) -> Result<bool, ImportError> {
+    let advise = |ImportError(fault)| {
+        ImportError(format!("{fault}; if it marks no exchanges, give --column source=none"))
+    };
+    Ok(!is_blank(cell.text) && cell.flag().map_err(advise)? == Some(true))
 }
 
 /// `lat` and `lon` are in WGS 84, unless the user says otherwise of this very file.

@@ -18,5 +18,8 @@ pub fn is_bare(text: &str, word: &str) -> bool {
 
 /// Of a tag, a class or a status. As a name or an amount, `NA` and `None` may mean something.
 pub fn is_blank(text: &str) -> bool {
-    ["", "-", "–", ".", "\\N"].contains(&text) || BLANKS.iter().any(|blank| is_bare(text, blank))
+    let is_dash = |letter| matches!(letter, '-' | '‐'..='―' | '−');
+    text.chars().all(is_dash)
+        || [".", "\\N"].contains(&text)
+        || BLANKS.iter().any(|blank| is_bare(text, blank))
 }

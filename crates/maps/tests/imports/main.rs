@@ -4,6 +4,7 @@ mod accounts;
 mod addresses;
 mod bills;
 mod bindings;
+mod blanks;
 mod chains;
 mod conventions;
 mod curves;

@@ -1,5 +1,6 @@
 //! Each program has its own way to write a blank, a yes, a heading or a number.
 
+use crate::addresses::hints;
 use crate::saved::{DIRECT, ROUND, TOWNS, between_towns, block};
 use crate::sheets::{assert_refused, column, town};
 use crate::town::{Solved, Town, layer, line};
@@ -21,16 +22,6 @@ fn kml(schema: &str, data: &str) -> String {
 }
 
 #[test]
-fn a_programs_blank_in_a_tariff_matches_anything() {
-    for blank in ["NA", "NULL", "\\N", "-", "<Null>"] {
-        priced(format!("class,code,price\nlane,7,9\ntrack,{blank},2\n")).plan().assert_costs(200.0);
-    }
-    for rows in ["lane,,9\ntrack,NA,2", "lane,7,9\ntrack,none,2", "lane,7,9\ntrack,NAT,2"] {
-        priced(format!("class,code,price\n{rows}\n")).plan().assert_costs(900.0);
-    }
-}
-
-#[test]
 fn a_code_gets_the_row_that_spells_it() {
     for rows in ["1.1,9\n1.10,2", "1.10,2\n1.1,9", "1.2,9\n1.1,2"] {
         priced(format!("code,price\n{rows}\n")).plan().assert_costs(200.0);
@@ -40,25 +31,6 @@ fn a_code_gets_the_row_that_spells_it() {
 #[test]
 fn quotes_after_a_space_are_no_part_of_a_cell() {
     priced("price, \"class\"\n9, \"lane\"\n2, \"track\"\n".into()).plan().assert_costs(200.0);
-}
-
-#[test]
-fn na_among_provinces_is_a_province() {
-    for rows in ["NA,2\nSA,9", "NA,never\nSA,9", "-,2\nother,9"] {
-        let roads = layer([line(&DIRECT, json!({"province": "CE"}))]);
-        Town { roads, ..priced(format!("province,price\n{rows}\n")) }.plan().assert_costs(900.0);
-    }
-    for rows in ["lane,SA,9\ntrack,NA,2\ndrop,NA,1", "lane,NO,9\ntrack,NA,2", "lane,SA,9\ntrack,NULL,2"] {
-        priced(format!("class,code,price\n{rows}\n")).plan().assert_costs(200.0);
-    }
-}
-
-#[test]
-fn na_beside_a_star_turns_no_row_off() {
-    known::fails("na-in-a-tariff-has-two-readings", "the row is off", || {
-        let own = priced("class,code,price\ntrack,NA,never\n*,*,9\n".into());
-        assert!(own.import(&gridwise_maps::Budget::unlimited()).is_err(), "the row is off");
-    });
 }
 
 #[test]
@@ -149,24 +121,46 @@ fn a_layer_in_utf_16_is_no_sheet() {
     assert_refused(town(wide(r#"{"features": []}"#)), "save it as UTF-8");
 }
 
-#[test]
-fn an_unknown_mark_loses_no_exchange() {
-    known::fails("an-unknown-mark-loses-an-exchange", "there is no exchange", || {
-        let own = marked("checked", "");
-        let is_refused = own.import(&gridwise_maps::Budget::unlimited()).is_err();
-        assert!(
-            is_refused || column(&own, "source") == column(&marked("1", ""), "source"),
-            "there is no exchange"
-        );
-    });
+/// Sites 5 m apart, with these cells under `source`.
+fn with_sources(cells: &[&str]) -> Town {
+    let row = |(place, cell): (usize, &&str)| format!("48,{:.5},{cell}\n", 9.0 + 7e-5 * place as f64);
+    town(format!("lat,lon,source\n{}", String::from_iter(cells.iter().enumerate().map(row))))
+}
+
+fn exchanges(town: &Town) -> usize {
+    column(town, "source").as_array().unwrap().iter().filter(|own| **own == true).count()
 }
 
 #[test]
-fn an_origin_called_sim_marks_no_exchange() {
-    known::fails("an-unknown-mark-loses-an-exchange", "all are exchanges", || {
-        let [own, other] = ["SIM", "OSM"].map(|origin| column(&marked(origin, origin), "source"));
-        assert!(own == other, "all are exchanges");
-    });
+fn an_unknown_mark_loses_no_exchange() {
+    for cells in [
+        &["checked", ""][..],
+        &["checked", "NA", "NA"],
+        &["kyllä", "ei", "ei"],
+        &["OLT-1", "OLT-2", "OLT-3", ""],
+        &["SIM", ""],
+    ] {
+        let own = with_sources(cells);
+        let fault = own.fault();
+        assert!(
+            fault.contains("row 2, column `source`") && fault.contains("--column source=none"),
+            "{fault}"
+        );
+        assert_eq!(exchanges(&Town { hints: hints(&["source=none"]), ..own }), 0);
+    }
+    let named = Town { hints: hints(&["source=olt"]), ..town("lat,lon,olt\n48,9,a\n48,9,b\n48,9,c\n") };
+    assert_refused(named, "expected 1 or 0");
+    assert_eq!(exchanges(&with_sources(&["1", "NA", "—"])), 1);
+    assert_eq!(exchanges(&Town { hints: hints(&["source=none"]), ..with_sources(&["1", "2"]) }), 0);
+}
+
+#[test]
+fn an_origin_marks_no_exchange() {
+    let mostly = [&["Bing"; 12][..], &[""; 3]].concat();
+    for cells in [&["SIM", "SIM"][..], &["SIM", "OSM", "IBGE"], &["01", "02"], &mostly] {
+        assert_eq!(exchanges(&with_sources(cells)), 0, "{cells:?}");
+    }
+    assert_eq!(exchanges(&town("osm_id,lat,lon,source\n7,48,9,Bing\n8,48,9.001,\n")), 0);
 }
 
 #[test]

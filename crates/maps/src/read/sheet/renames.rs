@@ -78,8 +78,17 @@ impl Renames {
     }
 
     /// The `source` that a user names is an exchange's, and no end of an edge.
-    pub(crate) fn of(&self, form: Form, column: Column) -> Option<&str> {
+    fn given(&self, form: Form, column: Column) -> Option<&str> {
         self.all(column[0]).next().filter(|_| column != SOURCE || !form.columns.contains(&TARGET))
+    }
+
+    pub(crate) fn of(&self, form: Form, column: Column) -> Option<&str> {
+        self.given(form, column).filter(|_| !self.denies(form, column))
+    }
+
+    /// Whether the user says that the column of this name means something else. Only `source` may.
+    pub(crate) fn denies(&self, form: Form, column: Column) -> bool {
+        column == SOURCE && self.given(form, column) == Some(NONE)
     }
 
     /// For a column of layers: the named heading that this file has, or `Some(None)` if it is to have none.

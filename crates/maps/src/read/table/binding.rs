@@ -17,6 +17,7 @@ const SAME_NUMBER: f64 = 1e-5;
 pub fn headings(Expected { form, renames }: Expected, column: Column) -> Vec<String> {
     let named = |column| renames.of(form, column);
     match (named(column), column) {
+        _ if renames.denies(form, column) => Vec::new(),
         (Some(heading), _) => vec![heading.into()],
         // The way back must be in the same unit.
         (_, REVERSE_COST) if named(COST).is_some_and(|own| own != COST[0]) => {

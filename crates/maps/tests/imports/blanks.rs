@@ -1,0 +1,104 @@
+//! A word such as `NA` is read as it is meant, or is refused.
+
+use crate::saved::{DIRECT, block};
+use crate::sheets::assert_refused;
+use crate::town::{Solved, Town, layer, line};
+use gridwise_maps::Budget;
+use rand::SeedableRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use serde_json::json;
+
+const EITHER: &str = "may be a value, or a blank";
+
+/// One track of 100 m in this zone.
+fn priced(zone: &str, rows: &str) -> Town {
+    let roads = layer([line(&DIRECT, json!({"class": "track", "zone": zone}))]);
+    Town { roads, tariffs: Some(format!("class,zone,price\n{rows}\n").leak()), ..block() }
+}
+
+#[test]
+fn a_programs_blank_in_a_tariff_matches_anything() {
+    for blank in ["NA", "NULL", "\\N", "-", "<Null>", "—", "--"] {
+        priced("1.10", &format!("lane,7,9\ntrack,{blank},2")).plan().assert_costs(200.0);
+    }
+    for rows in [
+        "lane,SA,9\ntrack,NA,2\ndrop,NA,1",
+        "lane,SA,9\ntrack,NA,2\nNA,NA,5",
+        "lane,SA,9\ntrack,None,2\ndrop,None,1",
+        "lane,NO,9\ntrack,NA,2",
+        "lane,SA,9\ntrack,NULL,2",
+        "lane,,9\ntrack,,2\nconnection,NA,0",
+    ] {
+        priced("1.10", rows).plan().assert_costs(200.0);
+    }
+    for value in ["none", "NAT"] {
+        priced("1.10", &format!("lane,7,9\ntrack,{value},2")).plan().assert_costs(900.0);
+    }
+}
+
+#[test]
+fn a_word_with_two_readings_is_refused_where_they_differ() {
+    for rows in [
+        "track,NA,2\n*,*,9",
+        "track,NA,2\nlane,,9",
+        "track,—,2\n*,*,9",
+        "track,None,2\nlane,7,9",
+        "track,any,2\nlane,7,9\ndrop,any,1",
+        "*,NA,2\n*,EMEA,9\n*,APAC,5",
+        "*,NA,2\n*,SA,9",
+        "*,NA,never\n*,SA,9",
+        "track,NA,never\n*,*,9",
+    ] {
+        let fault = priced("CE", rows).fault();
+        assert!(fault.contains("row 2, column `zone`") && fault.contains(EITHER), "{rows}: {fault}");
+    }
+    // R may have written the roads' blanks too.
+    let roads = layer(["NA", "CE"].map(|zone| line(&DIRECT, json!({"class": "track", "zone": zone}))));
+    assert_refused(Town { roads: roads.clone(), ..priced("", "track,NA,2\n*,*,9") }, EITHER);
+    Town { roads, ..priced("", "track,NA,2\n,,9") }.plan().assert_costs(200.0);
+}
+
+#[test]
+fn na_among_provinces_is_a_province() {
+    for (zone, rows, cost) in [
+        ("NA", "*,NA,2\n*,SA,9\ndrop,*,1", 200.0),
+        ("SA", "*,NA,never\n*,SA,9\ndrop,*,1", 900.0),
+        ("CE", "*,NA,2\n*,SA,5\n*,*,9", 900.0),
+        ("CE", "track,NA,2\ntrack,*,9", 900.0),
+        ("CE", "lane,NA,2\n*,*,9", 900.0),
+    ] {
+        priced(zone, rows).plan().assert_costs(cost);
+    }
+    Town { tariffs: Some("zone,price\n-,2\nother,9\n"), ..priced("CE", "") }.plan().assert_costs(900.0);
+}
+
+#[test]
+fn a_sheet_with_some_blanks_respelt_costs_the_same_or_is_refused() {
+    let cost = |town: Town| town.import(&Budget::unlimited()).map(|own| Solved::new(own.file).cost);
+    let (mut random, mut read) = (rand_pcg::Pcg64::seed_from_u64(64), 0);
+    for _ in 0..200 {
+        let blank = *["NA", "NULL", "None", "-", "—", "n/a", "\\N"].choose(&mut random).unwrap();
+        let mut keys =
+            ["track", "lane", ""].map(|class| ["EMEA", "APAC", ""].map(|zone| [class, zone])).concat();
+        keys.shuffle(&mut random);
+        let spellings = *[[blank, blank], [blank, "*"], [blank, ""]].choose(&mut random).unwrap();
+        let [clean, respelt] = [["", ""], spellings].map(|spellings| {
+            let mut spell = |own: &'static str| {
+                if own.is_empty() { *spellings.choose(&mut random).unwrap() } else { own }
+            };
+            let rows = keys[..4]
+                .iter()
+                .zip(2..)
+                .map(|(key, price)| format!("{},{price}\n", key.map(&mut spell).join(",")));
+            String::from_iter(rows)
+        });
+        match cost(priced("EMEA", &respelt)) {
+            Err(fault) => assert!(fault.contains(EITHER), "{respelt}: {fault}"),
+            own => {
+                assert_eq!(own, cost(priced("EMEA", &clean)), "{respelt}");
+                read += 1;
+            }
+        }
+    }
+    assert!(read > 100, "{read}");
+}
