@@ -56,7 +56,7 @@ def main():
         first = build([*CARGO_TEST, "--test=end_to_end", "--test=lab"])
         lab = "cli", "lab", "test"
         runs = [waiting.submit(run, lab, *first[lab])]
-        # Its 81 peers leave a small machine no time over.
+        # Its peers leave a small machine no time over.
         if CORES < 8:
             runs[0].result()
         runs += [waiting.submit(run, name, *first[name]) for name in first.keys() - {lab}]

@@ -1,11 +1,12 @@
-//! Real peers under the lab's faults. The searches are paced by sleeping, so all scenarios fit on two cores at once.
+//! Real peers under the lab's faults. The searches are paced by sleeping, so a scenario fits on one core.
 
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs, thread};
+use std::{fs, iter, thread};
 
 const SCENARIOS: &[&str] = &[
     "random-kills",
@@ -60,8 +61,17 @@ fn play(name: &str) -> Result<(), String> {
 
 #[test]
 fn no_promise_is_broken_in_any_scenario() {
-    let runs: Vec<_> = SCENARIOS.iter().map(|name| thread::spawn(|| play(name))).collect();
-    let failures: Vec<_> = runs.into_iter().filter_map(|run| run.join().unwrap().err()).collect();
+    // Their timeouts, and the check of throughput, presume that the workers can keep their pace.
+    let cores = thread::available_parallelism().unwrap().get();
+    let next = AtomicUsize::new(0);
+    let in_turn =
+        || Vec::from_iter(iter::from_fn(|| SCENARIOS.get(next.fetch_add(1, Relaxed))).map(|name| play(name)));
+    let played: Vec<_> = thread::scope(|scope| {
+        let runs: Vec<_> = (0..cores).map(|_| scope.spawn(in_turn)).collect();
+        runs.into_iter().flat_map(|run| run.join().unwrap()).collect()
+    });
+    assert_eq!(played.len(), SCENARIOS.len());
+    let failures: Vec<_> = played.into_iter().filter_map(Result::err).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
