@@ -10,4 +10,5 @@ Class 1. Fixed.
 
 **Test.** `a_new_tariff_leaves_alone_what_has_none` in `crates/maps/tests/imports/variants.rs`.
 
-**Cost.** Here a variant differs from an import of the changed sheet, on purpose.
+**Cost.** Here a variant differs from an import of the changed sheet, on purpose. So it does for a drop across a forbidden main road, which keeps the original's dearest price.
+Otherwise to forbid the dearest class would make such drops cheaper (`forbidding_the_dearest_class_makes_no_drop_across_it_cheaper`).

@@ -6,7 +6,7 @@ use crate::ImportError;
 use crate::earth::Position;
 use crate::price::avoid::{Areas, Rings};
 use crate::price::barriers::Barrier;
-use crate::price::quote::Quote;
+use crate::price::quote::{Quote, Rates};
 use crate::price::role::Role;
 use crate::price::tariffs::Tariffs;
 use crate::read::gis::Fields;
@@ -70,6 +70,10 @@ impl Recipe {
 
     pub fn quote(&self, role: Role, class: &str, fields: &mut Fields) -> Quote {
         self.tariffs.quote(role, class, fields)
+    }
+
+    pub fn quote_within(&self, rates: Rates, role: Role, class: &str, fields: &Fields) -> Quote {
+        self.tariffs.quote_within(rates, role, class, fields)
     }
 
     pub fn essentials(&self, all: &Fields) -> Fields {

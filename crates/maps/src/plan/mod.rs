@@ -1,6 +1,7 @@
 //! An answer as a plan: layers for a GIS, a bill of materials, and what it changes from another.
 
 mod atlas;
+mod audit;
 mod bill;
 mod columns;
 mod compare;

@@ -2,6 +2,7 @@
 //! changes its class, its name, its level or its price.
 
 use super::atlas::{ADDED, Atlas, Laid};
+use super::audit::Audit;
 use super::columns::{CABLE_COLUMNS, to_centimetres, with_attributes};
 use super::ends::Ends;
 use super::feed::{Feed, Node};
@@ -71,10 +72,13 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
         draft.nodes.iter().map(|&node| feed.nodes[node].parent.map(|up| up.1)).min()
     });
     let ends = Ends::new(atlas, feed, drafts.iter().flat_map(|draft| &draft.nodes));
+    let audit = Audit::new(atlas);
     let run = |Draft { nodes, polyline, cost }| {
         let (start, end) = (feed.nodes[nodes[0]].parent?.0, *nodes.last()?);
         let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node]));
         let Kind { role, class, quote, .. } = along.first()?.kind;
+        let laid = nodes.iter().filter_map(|&node| Some(&feed.laid[feed.nodes[node].parent?.1]));
+        let quote = audit.borne_out(quote, laid);
         let status = if matches!(role, Role::Existing | Role::ExistingDrop) { "existing" } else { "new" };
         let site = matches!(role, Role::Drop | Role::ExistingDrop)
             .then(|| ends.site(start, end, |stop| aims_at(&polyline, &atlas.sites[stop])))

@@ -10,6 +10,9 @@ use crate::read::tags::level::{BRIDGE, TUNNEL};
 /// What names a road, and what a later phase needs in order to join it.
 const ALWAYS: &[&str] = &["name", "ref", "id", "osm_id", BRIDGE, TUNNEL, "layer", CROSSES, OWN_TRENCH];
 
+/// An edge's ends are rounded to about a centimetre, and its cost to less than that of one.
+const ROUNDED_METRES: f64 = 0.03;
+
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Quote {
     /// Of a metre.
@@ -18,7 +21,40 @@ pub struct Quote {
     pub row: Option<usize>,
 }
 
+/// The rates that may have given some edges their costs.
+#[derive(Clone, Copy)]
+pub struct Rates([f64; 2]);
+
+impl Rates {
+    pub const ANY: Self = Self([0.0, f64::INFINITY]);
+
+    /// Those that also explain this edge. As a part of its line it may measure otherwise, by a share of `skew`.
+    pub fn with(self, cost: f64, metres: f64, skew: f64) -> Self {
+        let (Self([least, most]), slack) = (self, ROUNDED_METRES + metres * skew);
+        let most = if metres > slack { most.min(cost / (metres - slack)) } else { most };
+        Self([least.max(cost / (metres + slack)), most])
+    }
+
+    pub fn allow(self, rate: f64) -> bool {
+        (self.0[0]..=self.0[1]).contains(&rate)
+    }
+}
+
 impl Tariffs {
+    /// For a line whose cost belies its quote: an earlier release chose another row, or the file was edited. Blank if no row
+    /// explains it.
+    pub fn quote_within(&self, rates: Rates, role: Role, class: &str, fields: &Fields) -> Quote {
+        let line = match role {
+            Role::Road => Line::Road(class, fields),
+            Role::Existing | Role::ExistingDrop => Line::Existing(fields),
+            Role::Drop | Role::Link => Line::Drop(None),
+        };
+        let mut rows = self.rows.iter().filter(|row| row.fits(line, self.kinds.as_deref()));
+        rows.find(|row| row.price.is_some_and(|price| rates.allow(price)))
+            .map(|row| Quote { rate: row.price, row: Some(row.row).filter(|&row| row > 0) })
+            .unwrap_or_default()
+    }
+
     /// A drop that crosses something has its rate among its `fields`, since more than a row decides that. It is taken out.
     pub fn quote(&self, role: Role, class: &str, fields: &mut Fields) -> Quote {
         let (crosses, stated) =

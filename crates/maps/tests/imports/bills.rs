@@ -109,3 +109,23 @@ fn an_answer_with_no_tree_has_no_amounts() {
         assert!(names.iter().all(|name| *name == "class" || name.ends_with("_a")), "{changes}");
     }
 }
+
+#[test]
+fn a_cost_that_was_edited_has_no_rate_and_is_no_rounding() {
+    for cost in [0.0, 500.0, 901.0] {
+        let plan =
+            Solved::new(include_str!("codes-imported-by-0.4.stp").replace("900.01", &cost.to_string()));
+        let whole: Value = serde_json::from_slice(&plan.geojson).unwrap();
+        let road = whole["bill"].as_array().unwrap().iter().find(|row| row["class"] == "road").unwrap();
+        assert_eq!((road["cost"].as_f64(), road.get("rate"), road.get("rounding")), (Some(cost), None, None));
+        assert_eq!(plan.billed("drop", "rate"), 9.0);
+    }
+}
+
+#[test]
+fn a_long_straight_road_keeps_its_rate_wherever_it_is_cut() {
+    let roads = lines(&[&[[0.0, 0.0], [40_000.0, 40_000.0]]]);
+    let sites = layer([0.0, 3000.0, 30_000.0].map(|along| point([along, along + 20.0], json!({}))));
+    let plan = Town { roads, sites, ..street(&[]) }.plan();
+    assert!(plan.those("kind", "cable").iter().all(|cable| cable["rate"].is_number()));
+}

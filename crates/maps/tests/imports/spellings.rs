@@ -167,7 +167,5 @@ fn an_origin_marks_no_exchange() {
 fn an_old_files_bill_has_the_rate_that_priced_it() {
     let plan = Solved::new(include_str!("codes-imported-by-0.4.stp").into());
     assert_eq!(plan.billed("road", "cost").round(), 900.0);
-    known::fails("an-old-bill-has-the-new-rate", "another rate", || {
-        assert_eq!(plan.billed("road", "rate"), 9.0, "another rate");
-    });
+    assert_eq!(["rate", "tariff_row"].map(|column| plan.billed("road", column)), [9.0, 2.0]);
 }

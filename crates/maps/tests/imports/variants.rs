@@ -183,6 +183,16 @@ fn a_new_tariff_leaves_alone_what_has_none() {
 }
 
 #[test]
+fn forbidding_the_dearest_class_makes_no_drop_across_it_cheaper() {
+    let roads = [("lane", 0.0), ("primary", 50.0)]
+        .map(|(class, north)| line(&[[0.0, north], [500.0, north], [600.0, 25.0]], json!({"class": class})));
+    let (sites, tariffs) =
+        (sites(&[[100.0, 0.0], [100.0, 60.0]]), Some("class,price\nlane,2\nprimary,25\ndrop,1"));
+    let old = Town { roads: layer(roads), sites, tariffs, ..Town::default() }.plan();
+    old.what_if(json!({"tariff": ["primary=never"]})).assert_costs(60.0 * 25.0);
+}
+
+#[test]
 fn a_ring_is_not_forced_all_the_way_round() {
     let corners = [[0.0, 0.0], [400.0, 0.0], [400.0, 300.0], [0.0, 300.0], [0.0, 0.0]];
     let sides = Vec::from_iter(corners.windows(2));

@@ -1,6 +1,6 @@
 //! A figure that is not known is blank, and two costs in different terms are not subtracted.
 
-use super::village::{number, villages};
+use super::village::{cables, number, villages};
 use crate::bills::towns;
 use crate::town::{dataset, layer, line, point};
 use api::{Answer, Status};
@@ -18,6 +18,19 @@ fn what_is_not_known_is_blank() {
             assert!(alone[name].is_null() && stopped[name].is_null(), "seed {seed}: {name}");
         }
         assert!(alone["sites"].is_null() && alone["premises"].is_null() && number(&stopped, "sites") > 0.0);
+    }
+}
+
+#[test]
+fn every_cable_of_an_import_has_a_rate_that_explains_its_cost() {
+    for (seed, _, plan) in villages(100) {
+        for (_, cable) in cables(&plan) {
+            let [metres, rate, cost] = ["metres", "rate", "cost"].map(|name| number(cable, name));
+            assert!(
+                cable["rate"].is_number() && (metres * rate - cost).abs() <= rate / 20.0,
+                "seed {seed}: {cable}"
+            );
+        }
     }
 }
 

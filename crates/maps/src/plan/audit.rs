@@ -1,0 +1,48 @@
+//! A file stores costs, and rates are looked up again. One is shown only if it explains the cost of each edge, so that a bill
+//! calls nothing else rounding.
+
+use super::atlas::{Atlas, Laid};
+use crate::amounts::float;
+use crate::earth;
+use crate::model::legend::Stretch;
+use crate::price::quote::{Quote, Rates};
+use std::sync::OnceLock;
+
+pub(super) struct Audit<'a> {
+    atlas: &'a Atlas,
+    /// Of each stretch.
+    skews: Vec<OnceLock<f64>>,
+}
+
+impl<'a> Audit<'a> {
+    pub fn new(atlas: &'a Atlas) -> Self {
+        Self { atlas, skews: vec![OnceLock::new(); atlas.stretches.len()] }
+    }
+
+    /// What priced these edges of one kind, for which today's rules give `quote`.
+    pub fn borne_out<'b>(&self, quote: Quote, laid: impl Iterator<Item = &'b Laid>) -> Quote {
+        let (Self { atlas, skews }, mut rates, mut last) = (self, Rates::ANY, None);
+        for Laid { edge, ends, cost, .. } in laid {
+            let Some(place) = atlas.place_of_stretch(*edge) else { continue };
+            let stretch = *last.insert(&atlas.stretches[place]);
+            let skew = *skews[place].get_or_init(|| self.skew(stretch));
+            rates = rates.with(float(cost), earth::length(&atlas.polyline(*edge, *ends)), skew);
+        }
+        match (&atlas.recipe, last, quote.rate) {
+            (Some(recipe), Some(Stretch(_, role, class, attributes)), Some(rate)) if !rates.allow(rate) => {
+                recipe.quote_within(rates, *role, class, &attributes.fields())
+            }
+            _ => quote,
+        }
+    }
+
+    /// A line is cut by shares of its degrees, and those are wider towards the equator.
+    fn skew(&self, &Stretch((first, count), ..): &Stretch) -> f64 {
+        let polyline = |edge| Some(self.atlas.polyline(edge, self.atlas.ends(edge)?));
+        let widths =
+            (first..).take(count).map_while(polyline).flatten().map(|at| earth::metres_per_degree(at)[0]);
+        let (least, most) =
+            widths.fold((f64::MAX, 0.0), |(least, most), own| (own.min(least), own.max(most)));
+        (most / least - 1.0).max(0.0)
+    }
+}
