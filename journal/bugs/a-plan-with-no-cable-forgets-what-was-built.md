@@ -1,15 +1,14 @@
-# A plan with no cable forgets the rented duct that serves it
+# A plan with no cable forgot the duct that serves it
 
-Class 1. Open.
+Class 1. Fixed. Found by the outside fuzzer of plans' figures.
 
-**Seen.** With no exchange, all of a plan's sites may be served at one spot of built cable, and it then has no cable. Given alone to the next quarter, that is dug again. With the files before it, it is not. Found by the outside fuzzer of plans' figures.
+**Seen.** With no exchange, all of a plan's sites may be served at one spot of built cable, and it then has no cable. Given alone to the next quarter, that was dug again.
 
-**Cause.** A plan has only the built cable that lies on its routes.
+**Cause.** A plan had only the built cable that lies on its routes.
 
-**What is mended.** Such a plan shows the free cable from that spot to a road, with no premises (`plan/spot.rs`). That covers an earlier plan's trench, and free duct. Rented duct is still forgotten.
+**Fix.** Such a plan keeps the way from that spot to a road (`plan/spot.rs`). Free cable is shown, with no premises. Rented duct is in the plan's head, as `unused_duct`, which an import reads if the file has no cable.
+To show rented duct as a cable, at a rate of 0, was tried first. To force that cable of the best plan then cost its rent: 1,594.84, for 1,500.
 
-**Tried.** Showing rented duct too, at a rate of 0, was built. To force that cable of the best plan then cost its rent, as the fuzzer found: 1,594.84, for 1,500. It was taken out.
+**Test.** `a_plan_whose_sites_are_all_served_at_one_spot_stands_for_those_before_it` and `rented_duct_that_a_plan_only_taps_is_not_billed_and_keeps_its_rent`, in `crates/maps/tests/imports/laws/quarters.rs`.
 
-**Test.** `a_plan_whose_sites_are_all_served_at_one_spot_stands_for_those_before_it` in `crates/maps/tests/imports/laws/quarters.rs`, with rented duct as an expected failure.
-
-**Cost.** The bill counts those metres.
+**Cost.** The bill counts the metres of the free cable. A copy that a GIS makes of the plan's features alone has no head.

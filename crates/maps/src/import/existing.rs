@@ -4,12 +4,12 @@ use super::customers::Customer;
 use crate::ImportError;
 use crate::earth;
 use crate::join::{Crowded, TOUCH_METRES};
-use crate::plan::Cover;
+use crate::plan::{Cover, UNUSED_DUCT};
 use crate::price::row::{DROP, EXISTING};
 use crate::price::tariffs::Tariffs;
 use crate::read::gis::{
-    Dataset, Feature, Fields, Geometry, OWN_TRENCH, PREMISES_BEYOND, Purpose, Reader, Region, is_borrowed,
-    is_dropped, is_of_plan, is_same_word, strip_plan,
+    self, Dataset, Feature, Fields, Geometry, OWN_TRENCH, PREMISES_BEYOND, Purpose, Reader, Region, Source,
+    is_borrowed, is_dropped, is_of_plan, is_same_word, strip_plan,
 };
 use crate::read::table::Hints;
 use crate::read::tags::status::{Status, Statuses};
@@ -39,6 +39,12 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
         cables = tags::read_all(cables, file.file.name, reader.budget)?;
         if cables.is_empty() || cables.iter().any(|(_, cable)| is_of_plan(&cable.attributes.fields())) {
             customers = read_customers();
+        }
+        if cables.is_empty()
+            && let Some(duct) = gis::facts(file.file.bytes, &[UNUSED_DUCT]).text(&[UNUSED_DUCT])
+        {
+            let duct = Source { bytes: duct.as_bytes(), ..file.file }.into();
+            cables = Reader::plain(reader.budget).read_near(&duct, Purpose::Cables, region)?;
         }
     }
     cables.retain(|(_, cable)| !is_dropped(&cable.attributes.fields()));

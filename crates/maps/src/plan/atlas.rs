@@ -75,6 +75,7 @@ impl Town {
 }
 
 /// An edge of an answer, found in the file.
+#[derive(Clone)]
 pub(super) struct Laid {
     pub edge: usize,
     pub ends: [u32; 2],

@@ -7,6 +7,7 @@ use super::detail::Detail;
 use super::items::amount;
 use super::layers::Plan;
 use super::rows::Rows;
+use super::spot::UNUSED_DUCT;
 use super::{outliers, seal, tree};
 use crate::earth;
 use crate::hashing::HashSet;
@@ -105,7 +106,9 @@ impl Atlas {
         laid: Vec<Laid>,
         forgone: Result<&HashSet<u32>, api::Status>,
     ) -> Plan {
-        let Rows { cables, sites, mut notes } = self.rows(laid, &|vertex| status(vertex, forgone.ok()));
+        let status = |vertex| status(vertex, forgone.ok());
+        head.set(UNUSED_DUCT, self.unused_duct(&laid, &status));
+        let Rows { cables, sites, mut notes } = self.rows(laid, &status);
         let (cable_columns, site_columns) =
             if self.is_of_roads() { (CABLE_COLUMNS, SITE_COLUMNS) } else { (ROUTE_COLUMNS, TOWN_COLUMNS) };
         head.set(

@@ -39,4 +39,5 @@ pub use drawing::Drawing;
 pub use figures::{Difference, Figures};
 pub use layers::Plan;
 pub(crate) use skeleton::{Joint, Skeleton};
+pub(crate) use spot::UNUSED_DUCT;
 pub(crate) use start::legs;

@@ -1,28 +1,49 @@
-//! A plan whose sites are all served at one spot of built cable needs no cable. It still shows the free cable from there to a road,
-//! or the next quarter would dig that again.
+//! A plan whose sites are all served at one spot of built cable needs no cable. It still keeps the way from there to a road,
+//! or the next quarter would dig that again. Free cable is shown. Rented duct would have to be paid for, so it is only in the head.
 
 use super::atlas::{Atlas, Laid};
+use super::columns::CABLE_COLUMNS;
 use super::feed::Incidence;
+use super::rows::Status;
 use crate::earth;
 use crate::hashing::HashSet;
 use crate::price::role::Role;
+use crate::read::gis::write::{self, Layer};
+use crate::read::gis::{Fields, Shape};
 use indexmap::IndexMap;
 use steiner::format::Amount;
 
+/// In a plan's head.
+pub const UNUSED_DUCT: &str = "unused_duct";
+
 impl Atlas {
     pub(super) fn with_its_spot(&self, mut laid: Vec<Laid>) -> Vec<Laid> {
+        laid.extend(self.way_to_a_road(&laid, |edge| self.instance.graph().edges()[edge - 1].cost == 0));
+        laid
+    }
+
+    /// As GeoJSON. `None` unless the plan shows no cable, and is served from some.
+    pub(super) fn unused_duct(&self, laid: &[Laid], status: Status) -> Option<String> {
+        let way = Some(self.way_to_a_road(laid, |_| true)).filter(|way| !way.is_empty())?;
+        let (rows, mut text) = (self.rows([laid, &way].concat(), status).cables, Vec::new());
+        let duct = Layer { name: "cables", shape: Some(Shape::Line), columns: CABLE_COLUMNS, rows };
+        write::geojson(&Fields::default(), &[&duct], &mut text).ok()?;
+        String::from_utf8(text).ok()
+    }
+
+    /// Empty if any of the `laid` edges is drawn.
+    fn way_to_a_road(&self, laid: &[Laid], may_take: impl Fn(&usize) -> bool) -> Vec<Laid> {
         let is_drawn =
             |own: &Laid| self.is_cable(own.edge) && earth::length(&self.polyline(own.edge, own.ends)) > 0.0;
         if !self.is_of_roads() || laid.is_empty() || laid.iter().any(is_drawn) {
-            return laid;
+            return Vec::new();
         }
         let of = |roles: &'static [Role]| {
             self.edges()
                 .map(|own| own.0)
                 .filter(|&edge| self.stretch(edge).is_some_and(|own| roles.contains(&own.1)))
         };
-        let is_free = |edge: &usize| self.instance.graph().edges()[edge - 1].cost == 0;
-        let built = Vec::from_iter(of(&[Role::Existing, Role::ExistingDrop]).filter(is_free));
+        let built = Vec::from_iter(of(&[Role::Existing, Role::ExistingDrop]).filter(may_take));
         let on_roads: HashSet<_> = of(&[Role::Road]).flat_map(|edge| self.vertices(edge)).collect();
         let incidence = Incidence::of(&self.instance, built.iter().copied());
         // Breadth first: each vertex, with its edge and the vertex before it.
@@ -36,7 +57,7 @@ impl Atlas {
             next += 1;
         }
         let way = std::iter::successors(reached[next.min(reached.len() - 1)], |(_, before)| reached[before]);
-        laid.extend(way.filter_map(|(edge, _)| {
+        way.filter_map(|(edge, _)| {
             Some(Laid {
                 edge,
                 ends: self.ends(edge)?,
@@ -44,7 +65,7 @@ impl Atlas {
                 closes_a_ring: false,
                 is_idle: true,
             })
-        }));
-        laid
+        })
+        .collect()
     }
 }

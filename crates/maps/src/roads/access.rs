@@ -5,7 +5,7 @@ use super::islands::{self, Net};
 use super::pieces::{Piece, Spot};
 use super::points::Point;
 use super::rules::Rules;
-use super::streets::{Foot, Streets};
+use super::streets::{Foot, Segment, Streets};
 use crate::earth::Plane;
 use crate::join::{Index, TOUCH_METRES};
 use crate::price::ground::Ground;
@@ -140,6 +140,18 @@ fn search(
     Ok((all, parts))
 }
 
+/// Two plans may hold the same cable. Its copies are traced as one line, which turns back where they end.
+fn turns_back(streets: &Streets, segment: Segment, end: usize, near: &[Segment]) -> bool {
+    let own = streets.ends(segment);
+    let (plane, role) = (Plane::at(own[end]), |segment| streets.ways[streets.piece_of(segment).way].role);
+    let back = plane.flat(own[1 - end]);
+    let is_behind = |at: geo::Coord| at.x * back.x + at.y * back.y > 0.0;
+    near.iter()
+        .filter(|&&other| other != segment && role(other) == role(segment))
+        .map(|&other| streets.ends(other))
+        .any(|ends| ends.contains(&own[end]) && ends.iter().any(|&at| is_behind(plane.flat(at))))
+}
+
 impl Taps {
     /// A site gets drops unless a road is within reach. Existing cable takes none away.
     fn add(&mut self, at: &Place, net: &Net, drops: Drops) -> Result<(), ImportError> {
@@ -147,8 +159,9 @@ impl Taps {
         let mut has_road = false;
         if let Some(reach) = drops.rules.reach {
             let plane = Plane::at(at.at);
-            let near = streets.segments(at.at, reach + TOUCH_METRES);
-            for segment in near.map_err(|crowded| crowded.by_reach(reach))? {
+            let near =
+                streets.segments(at.at, reach + TOUCH_METRES).map_err(|crowded| crowded.by_reach(reach))?;
+            for &segment in &near {
                 let (piece, ends) = (streets.piece_of(segment), streets.ends(segment));
                 if !is_wanted(piece) {
                     continue;
@@ -158,9 +171,11 @@ impl Taps {
                 // An earlier plan stopped just at the rim, and its end has since been joined to what it touches.
                 if !is_road && span.is_none() {
                     let is_near = |end: &usize| plane.metres(ends[*end]) <= reach + TOUCH_METRES;
-                    let near = (0..2).filter(is_near).map(|end| end as f64);
-                    shares
-                        .extend(near.filter(|&share| streets.is_end_of_whole(streets.spot(segment, share))));
+                    let stops = |&end: &usize| {
+                        streets.is_end_of_whole(streets.spot(segment, end as f64))
+                            || turns_back(streets, segment, end, &near)
+                    };
+                    shares.extend((0..2).filter(is_near).filter(stops).map(|end| end as f64));
                 }
                 self.is_in_reach |= span.is_some() || !shares.is_empty();
                 has_road |= is_road && span.is_some();

@@ -225,7 +225,43 @@ fn a_plan_whose_sites_are_all_served_at_one_spot_stands_for_those_before_it() {
     let rent = "class,price\nconnection,500\nexisting,2\n*,10";
     quarters(rent, first.geopackage);
     quarters(FEES, duct());
-    known::fails("a-plan-with-no-cable-forgets-what-was-built", "dug again", || quarters(rent, duct()));
+    quarters(rent, duct());
+}
+
+#[test]
+fn a_cable_that_two_plans_hold_serves_whom_it_did_in_one() {
+    for step in 0..20 {
+        let town = with_reach([site("a", [100.0, 20.0]), site("b", [500.0, 9.0 + f64::from(step)])]);
+        let first = town.plan();
+        let second = Town { existing: Some(first.geojson.clone()), ..town.clone() }.plan();
+        let third =
+            Town { existing: Some(first.geojson), more_existing: Some(second.geojson), ..town }.plan();
+        assert_eq!(third.cost, 0.0, "along a road, step {step}");
+
+        let town = with_reach([site("a", [100.0 + f64::from(step), 200.0]), site("b", [500.0, 20.0])]);
+        let existing = Some(layer([line(&[[121.0, 0.0], [121.0, 200.0]], json!({}))]));
+        let first = Town { existing, ..town.clone() }.plan();
+        let second = Town { existing: Some(first.geojson.clone()), ..town.clone() }.plan();
+        let third =
+            Town { existing: Some(first.geojson), more_existing: Some(second.geojson), ..town }.plan();
+        assert_eq!(third.cost, 0.0, "along a duct, step {step}");
+    }
+}
+
+#[test]
+fn rented_duct_that_a_plan_only_taps_is_not_billed_and_keeps_its_rent() {
+    let pair = [site("a", [100.0, 200.0]), site("b", [100.0, 210.0])];
+    let tariffs = Some("class,owner,price\nexisting,town,2\nexisting,,5\n*,,10");
+    let existing = Some(layer([line(&[[110.0, 0.0], [110.0, 200.0]], json!({"owner": "town"}))]));
+    let first = Town { tariffs, existing: existing.clone(), ..with_reach(pair.clone()) }.plan();
+    assert!(cables(&first).is_empty());
+    let next = Town { tariffs, ..with_reach(pair.into_iter().chain([site("c", [500.0, 0.0])])) };
+    let with_the_layer = Town { existing, ..next.clone() }.plan();
+    assert_eq!(with_the_layer.billed("existing", "rate"), 2.0);
+    let layers = ["cables", "sites"].map(|kind| Some(layer_of(&first, kind)));
+    for [existing, more_existing] in [[Some(first.geojson), None], [Some(first.geopackage), None], layers] {
+        Town { existing, more_existing, ..next.clone() }.plan().assert_costs(with_the_layer.cost);
+    }
 }
 
 #[test]
