@@ -50,6 +50,19 @@ def test_the_command_leaves_a_peer_that_is_cut_off(lab, tmp_path):
     assert json.loads(answer)["status"] == "optimal"
 
 
+def test_the_page_leaves_a_peer_that_is_cut_off(browser, lab, tmp_path):
+    solved(lab, 3)
+    with cut_off_peer(lab, tmp_path / "data") as api, browser.new_context() as context:
+        # A balancer sends no new connection to a peer that is not ready, but leaves the old ones alone.
+        target, page = [api], context.new_page()
+        with Proxy(iter(lambda: target[0], None)) as address:
+            page.goto(f"http://{address}/#token={lab.token}")
+            expect(page.locator("#alarm")).to_contain_text("cut off")
+            target[0] = lab.apis[0]
+            expect(page.locator("#job-status")).to_have_text("Optimal")
+            expect(page.locator("#alarm")).to_be_hidden()
+
+
 def test_the_time_of_a_download_is_no_outage(lab):
     job, broken = solved(lab, 14_000), threading.Event()
 

@@ -123,6 +123,7 @@ fn router(state: Arc<State>) -> Router {
         })
         .layer(middleware::map_response_with_state(state.clone(), releases::explain))
         .layer(middleware::map_response_with_state(state.clone(), revoke::announce))
+        .layer(middleware::map_response_with_state(state.clone(), news::hang_up_if_unsure))
         .layer(middleware::from_fn(gate::require_privacy))
         .layer(middleware::from_fn_with_state(state.audit.clone(), audit::record))
         .layer(middleware::from_fn_with_state(state.clone(), metrics::count))

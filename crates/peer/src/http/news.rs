@@ -6,10 +6,11 @@
 //! One that is cut off cannot be sure. It then serves no user, unless its operator allows reads for a while. Changes
 //! rest on none of this: each hears a quorum first.
 
-use super::refusal::Outcome;
-use super::state::State;
+use super::refusal::{HANG_UP, Outcome};
+use super::state::{Shared, State};
 use crate::access::{SHARED, User};
 use api::{ErrorKind, Reason};
+use axum::response::{IntoResponse, Response};
 use futures_util::future::{FutureExt, select_ok};
 use protocol::{Reply, Request};
 use rand::seq::SliceRandom;
@@ -39,6 +40,11 @@ fn is_sure(state: &State) -> bool {
 
 pub fn may_read(state: &State) -> bool {
     is_sure(state) || (state.news.is_recent() && state.touch.borrow().is_cut_off_after(LOOK_FOR_FLEET))
+}
+
+/// A browser cannot choose its connection, and would stay here. Behind one address its next may lead to a sound peer.
+pub async fn hang_up_if_unsure(state: Shared, response: Response) -> impl IntoResponse {
+    ((response.status().is_server_error() && !is_sure(&state)).then_some(HANG_UP), response)
 }
 
 /// A write that is lost or torn only makes the news seem older, so none is synced.

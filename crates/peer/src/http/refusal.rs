@@ -6,6 +6,9 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use protocol::{Obstacle, Reply};
 
+/// Ends the connection after the reply.
+pub const HANG_UP: [(&str, &str); 1] = [("connection", "close")];
+
 /// An error on its way to the client.
 #[derive(Debug)]
 pub struct Refusal(pub api::Error);

@@ -9,7 +9,7 @@ pub use timeline::keep_timelines;
 
 use super::answer::describe_in_turn;
 use super::extract::JobPath;
-use super::refusal::Outcome;
+use super::refusal::{HANG_UP, Outcome};
 use super::settings::settings;
 use super::state::Shared;
 use super::watched::timeline::up_to;
@@ -17,6 +17,7 @@ use super::{listing, operations};
 use crate::lock;
 use api::{Answer, Decimal, Edges, Fleet, JobEntry, TimeLeft};
 use axum::Json;
+use axum::response::IntoResponse;
 use protocol::{JobId, JobView, Request};
 use serde::Serialize;
 use std::sync::Arc;
@@ -58,7 +59,7 @@ pub struct Moment {
 
 /// This peer's view of the fleet and the jobs, a few seconds old. Watchers share it, so it costs the fleet nothing to ask again
 #[utoipa::path(get, path = "/v1/watch", responses((status = 200, body = Overview), (status = "default", body = api::Error)))]
-pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
+pub async fn overview(state: Shared) -> Outcome<impl IntoResponse> {
     let (listed, _turn) = state.jobs_in_turn(Request::OwnList).await?;
     let with_id = |entry: JobEntry| Some((entry.job.parse().ok()?, entry));
     let listed: Vec<(JobId, _)> = listing::entries(listed).into_iter().filter_map(with_id).collect();
@@ -69,7 +70,10 @@ pub async fn overview(state: Shared) -> Outcome<Json<Overview>> {
     }
     // Not `/readyz`, which probes the keepers afresh for each who asks.
     let obstacle = state.health().await?.readiness.err().map(|why| why.to_string());
-    Ok(Json(Overview { fleet: operations::fleet(state).await?.0, obstacle, jobs }))
+    // A peer that hears some others may still lack a quorum. The page then does better elsewhere.
+    let is_in_trouble = obstacle.is_some() || jobs.iter().any(|job| job.doubt.is_some());
+    let overview = Overview { fleet: operations::fleet(state).await?.0, obstacle, jobs };
+    Ok((is_in_trouble.then_some(HANG_UP), Json(overview)))
 }
 
 async fn watched(state: &Shared, job: JobId, entry: JobEntry) -> WatchedJob {
