@@ -229,10 +229,30 @@ def test_a_cable_of_the_best_plan_is_forced_for_nothing_without_that_plan(lab):
     assert forced == street
 
 
-@known_bug("python-refuses-huge-floats")
 def test_huge_floats_are_rounded():
+    seen = []
+    tree = gridwise.solve(networkx.Graph([("a", "b", {"weight": 1e27})]), ["a", "b"], progress=seen.append)
+    assert (tree.graph["status"], tree.graph["cost"], seen[-1].cost, seen[-1].lower_bound) == ("optimal", 1e27, 1e27, 1e27)
+
+
+@pytest.mark.parametrize("factor", [2.0**62, 2.0**90, 2.0**900])
+def test_a_huge_factor_changes_no_tree(factor):
+    draw, grid = random.Random(1), networkx.grid_2d_graph(4, 4)
+    weights, prizes = {edge: draw.random() for edge in grid.edges}, {node: draw.random() / 2 for node in grid}
+
+    def solve(factor):
+        networkx.set_edge_attributes(grid, {edge: weight * factor for edge, weight in weights.items()}, "weight")
+        return gridwise.solve(grid, [(0, 0), (3, 3)], prizes={node: prize * factor for node, prize in prizes.items()}, start=[((0, 0), (0, 1))])
+
+    plain, huge = solve(1), solve(factor)
+    assert set(huge.edges) == set(plain.edges) and huge.graph["cost"] == plain.graph["cost"] * factor
+    assert huge.graph["cost"] * (1 - 1e-9) < huge.graph["lower_bound"] <= huge.graph["cost"] and huge.graph["rounded"] < 0
+
+
+@known_bug("python-refuses-huge-floats")
+def test_huge_floats_get_a_certificate(tmp_path):
     try:
-        tree = gridwise.solve(networkx.Graph([("a", "b", {"weight": 1e27})]), ["a", "b"])
+        tree = gridwise.solve(networkx.Graph([("a", "b", {"weight": 1e27})]), ["a", "b"], certificate=tmp_path)
     except (gridwise.GridwiseError, ValueError) as error:
         raise AssertionError(error) from error
     assert tree.graph["cost"] == 1e27

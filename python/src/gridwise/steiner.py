@@ -10,9 +10,11 @@ import networkx as nx
 
 from .answer import Progress
 from .certificate import Certificate
+from .errors import GridwiseError
 from .fleet import Fleet
 from .instance import Instance, Node
 from .local import Local
+from .scaled import run_in_a_larger_unit
 
 
 def solve(
@@ -92,7 +94,14 @@ def solve(
             on.abandon(first["job"])
             raise
     else:
-        answer = (on or Local()).run(file, instance.name, options, progress, files)
+        on = on or Local()
+        try:
+            answer = on.run(file, instance.name, options, progress, files)
+        except GridwiseError as error:
+            # A certificate would show the other unit, as a fleet would.
+            if files or options.get("round") != "auto" or "cost overflow" not in str(error):
+                raise
+            answer = run_in_a_larger_unit(on, file, instance.name, options, progress)
     return instance.tree(answer)
 
 
