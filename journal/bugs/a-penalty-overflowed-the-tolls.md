@@ -10,4 +10,4 @@ Class 5. Fixed.
 
 **Test.** `penalties_that_no_best_plan_needs_do_not_overflow_the_tolls` and `a_dear_stray_edge_does_not_refuse_a_map_with_no_root_and_auto_rounds_as_ever`.
 
-**Cost.** Certificates have the number 4, since 0.4 took some of these files with fewer decimals, and would call their new proofs false. A new job with `--round` may keep more decimals for its prizes than it did. A penalty with which the tolls just fit [is still refused](a-penalty-that-just-fits-refuses-a-map.md).
+**Cost.** Certificates have the number 4, since 0.4 took some of these files with fewer decimals, and would call their new proofs false. A new job with `--round` may keep more decimals for its prizes than it did. A penalty with which the tolls just fit [was still refused](a-penalty-that-just-fits-refuses-a-map.md).

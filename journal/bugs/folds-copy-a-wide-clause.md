@@ -6,6 +6,11 @@ Class 4. Open.
 
 **Cause.** `fold` may split a clause in two, and moves every clause of its dead end. So memory grows with the edits times the drops, and time with the square of the edits times the drops.
 
-**Fix.** None yet. A limit on the members would refuse honest certificates, since [the solver of 0.4 folds so too](a-site-with-many-drops-stood-still.md). Nested clauses would have to share their members.
+**Fix.** None yet. These were weighed, and none was built:
+
+- *A limit on the members* would refuse honest certificates, since [the solver of 0.4 folds so too](a-site-with-many-drops-stood-still.md). It charged every fold the same work, so only its user's patience bounds them.
+  Today's solver may copy 4,096 members at an edit, and a limit that allows for that takes only a factor of five from this forgery.
+- *Bytes for each copy* can be asked only of a new format, and a forger would write the old one.
+- *Clauses that share their members* would stop this forgery. But `Shorten` can take members from some copies and not from others, and every rule that reads a vertex's clauses would have to change.
 
 **Test.** `dead_ends_that_are_folded_leave_no_copies_of_a_wide_clause`, an expected failure.

@@ -52,6 +52,7 @@ impl Answer<'_> {
     pub fn check_optimal(&self, file: &[u8], certificate: &mut dyn Read, threads: usize) -> Checked<bool> {
         let instance = Instance::parse_rounded(file, self.rounded.as_ref().map(|rounded| rounded.decimals))?;
         let certificate = Certificate::open(certificate).map_err(|why| why.at("the certificate"))?;
+        let instance = certificate.choose(instance);
         let claimed = certificate.tree().unwrap_or_default().to_vec();
         let proved = certificate.check(&instance, threads).map_err(|why| why.at("the certificate"))?;
         let claimed = Vec::from_iter(

@@ -51,6 +51,11 @@ impl<'a> Certificate<'a> {
         self.claim.tree.as_deref()
     }
 
+    /// The file's graph that it is about.
+    pub fn choose(&self, file: Instance) -> Instance {
+        if self.claim.file_hash == file.hash_without_penalties() { file.without_penalties() } else { file }
+    }
+
     pub fn check(self, instance: &Instance, threads: usize) -> Checked<Proved> {
         let Self { claim, mut records } = self;
         ensure!(claim.file_hash == instance.hash, "the certificate is for another file");

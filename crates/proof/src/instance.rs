@@ -80,9 +80,36 @@ impl Instance {
             let Sites { vertex_count, edges, required, .. } = sites;
             return Ok(Self { vertex_count, edges, terminals: required.into_iter().collect(), ..instance });
         }
-        let Plain { vertex_count, edges, terminals, leaves, offset, toll } = sites.as_plain();
+        Ok(instance.with(sites.as_plain(), sites))
+    }
+
+    fn with(
+        self,
+        Plain { vertex_count, edges, terminals, leaves, offset, toll }: Plain,
+        sites: Sites,
+    ) -> Self {
         let (edges, written) = (simplified(edges), Some((sites, offset, toll)));
-        Ok(Self { vertex_count, edges, terminals, leaves, written, ..instance })
+        Self { vertex_count, edges, terminals, leaves, written, fingerprint: OnceLock::new(), ..self }
+    }
+
+    /// For a file whose tolls fit, but leave no room for a plan. Only the solver knows a plan, so it chooses, and its claim
+    /// tells by the hash. Either graph has every optimum.
+    #[must_use]
+    pub fn without_penalties(mut self) -> Self {
+        let Some(plain) = self.written.as_ref().and_then(|own| own.0.without_penalties()) else {
+            return self;
+        };
+        match self
+            .written
+            .take_if(|own| own.1 != plain.offset || self.edges != simplified(plain.edges.clone()))
+        {
+            Some((sites, ..)) => Self { hash: self.hash_without_penalties(), ..self }.with(plain, sites),
+            None => self,
+        }
+    }
+
+    pub(crate) fn hash_without_penalties(&self) -> [u8; 32] {
+        blake3::keyed_hash(&self.hash, b"without penalties").into()
     }
 
     pub fn hash(&self) -> [u8; 32] {

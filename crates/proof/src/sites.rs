@@ -111,10 +111,11 @@ impl Sites {
     /// The steps are those of "Roots, prizes and groups" in `docs/reference/certificate.md`.
     pub fn as_plain(&self) -> Plain {
         let (whole, _) = self.plain_below(Cost::MAX);
-        if whole.offset < MAX_COST {
-            return whole;
-        }
-        // If the cheaper edges make a plan, no optimum has one that costs more than all of them and all the prizes.
+        if whole.offset < MAX_COST { whole } else { self.without_penalties().unwrap_or(whole) }
+    }
+
+    /// If the cheaper edges make a plan, no optimum has one that costs more than all of them and all the prizes.
+    pub fn without_penalties(&self) -> Option<Plain> {
         let mut costs = Vec::from_iter(self.edges.iter().map(|edge| edge.1));
         costs.sort_unstable();
         let mut sum = total(self.prizes.values().copied());
@@ -122,11 +123,11 @@ impl Sites {
             if cost > sum
                 && let (plain, true) = self.plain_below(cost)
             {
-                return plain;
+                return Some(plain);
             }
             sum = total([sum, cost]);
         }
-        whole
+        None
     }
 
     /// Of the edges that cost less than the limit. Also says whether they make any plan.

@@ -40,6 +40,14 @@ pub struct Instance {
     shelf: OnceLock<Arc<tiles::Shelf>>,
 }
 
+/// How far tolls are cut down to make them fit: up to 0.3, in 0.4, and since.
+#[derive(Clone, Copy)]
+pub enum Thrift {
+    Ample,
+    Lean,
+    WithoutPenalties,
+}
+
 /// Why a list of edges is not a tree of the stated cost.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WrongAnswer {
@@ -106,11 +114,10 @@ impl Instance {
             text
         };
         let file = (settings.assurance != Assurance::Plain).then(|| match again {
-            Some(again) => {
-                Reading::of(Box::new(move || again().map(without_start)), bytes.len(), rounded_to).into()
-            }
-            None => Reading::new(bytes, rounded_to).into(),
+            Some(again) => Reading::of(Box::new(move || again().map(without_start)), bytes.len(), rounded_to),
+            None => Reading::new(bytes, rounded_to),
         });
+        let file = file.map(|file| file.lacking_penalties(model.lacks_penalties).into());
         let tolls = sites
             .are_plain()
             .then(|| Tolls::read(bytes, settings.accepted_tolls, &graph, &numbering, costs.scale));
@@ -313,6 +320,15 @@ impl Instance {
         let is_asked = matches!(self.settings.rounding, Some(format::Rounding::Decimals(_)));
         let more = cut.checked_ilog10().filter(|_| is_asked).map_or(0, |digits| digits + 2);
         places + 1..(places + more).min(self.costs.finest.places) + 1
+    }
+
+    /// Whether a release that knew only these tolls could read the file with so many decimals.
+    pub fn fits_with(&self, tolls: Thrift) -> bool {
+        match tolls {
+            Thrift::Ample => !self.model.lacks_penalties && !self.model.has_lean_tolls,
+            Thrift::Lean => !self.model.lacks_penalties,
+            Thrift::WithoutPenalties => true,
+        }
     }
 
     pub fn dropped_decimals(&self) -> u32 {

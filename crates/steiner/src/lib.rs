@@ -52,7 +52,7 @@ mod virtual_edges;
 
 pub use evidence::Text;
 pub use format::ParseError;
-pub use instance::{Instance, WrongAnswer};
+pub use instance::{Instance, Thrift, WrongAnswer};
 pub use kinds::run_task;
 pub use plan::bare_search;
 pub use settings::{Assurance, Settings, Technique};

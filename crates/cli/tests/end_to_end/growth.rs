@@ -214,10 +214,11 @@ fn a_penalty_with_which_the_tolls_just_fit_is_left_out() {
     let edges = ["E 1 2 65".into(), "E 2 4 3".into(), format!("E 2 3 {}", (1u64 << 60) - 100)];
     let file = stp(4, &edges, &["T 1".into(), "T 4".into()]);
     desk.write("map.stp", file.replace("EOF", "SECTION Groups\nGroups 1\nG 4\nEND\nEOF"));
-    known::fails("a-penalty-that-just-fits-refuses-a-map", "cost overflow", || {
-        let ran = desk.run("solve map.stp --json");
-        assert!(ran.stdout.contains("optimal"), "{}", ran.stderr);
-    });
+    let ran = desk.run("solve map.stp --json --certificate map.proof");
+    assert!(ran.stdout.contains("optimal"), "{}", ran.stderr);
+    desk.write("map.json", ran.stdout.clone());
+    assert_eq!(ran.answer()["cost"], 68);
+    desk.run("check map.stp map.json --certificate map.proof").exits(0);
 }
 
 #[test]

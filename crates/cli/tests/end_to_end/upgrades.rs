@@ -233,7 +233,5 @@ fn a_retry_finds_a_job_whose_prizes_would_now_get_more_decimals() {
     let (code, answer) =
         crate::http::insist(&fleet, 0, &format!("POST /v1/jobs?ticket={ticket}&round=1"), file.as_bytes());
     assert_eq!(code, 200);
-    known::fails("a-retry-with-a-huge-prize-makes-a-twin", "a twin", || {
-        assert!(answer.contains(id(&old["proved"])), "a twin");
-    });
+    assert!(answer.contains(id(&old["proved"])), "a twin");
 }

@@ -11,6 +11,7 @@ use crate::loader::{JobSettings, Loaded};
 use api::{ErrorKind, Upload};
 use protocol::{BlobId, Bytes, JobId, JobOptions, Reply, Request, Spec};
 use std::sync::Arc;
+use steiner::Thrift;
 
 /// All that the client has chosen.
 pub struct Attempt {
@@ -60,11 +61,20 @@ impl Attempt {
         state.offload(find).await
     }
 
+    /// In any release. Each gave the prizes as many decimals as its own tolls left room for.
     fn would_round_as(&self, held: &JobSettings, library: &Library) -> Result<bool, api::Error> {
-        let mut own = JobSettings { round: self.settings.round.clone(), ..held.clone() };
-        let loaded = library.open(&self.file, &own)?;
-        keep_prizes(&mut own, loaded, &self.file, library)?;
-        Ok(own.round == held.round)
+        for tolls in [Thrift::WithoutPenalties, Thrift::Lean, Thrift::Ample] {
+            let mut own = JobSettings { round: self.settings.round.clone(), ..held.clone() };
+            let loaded = library.open(&self.file, &own)?;
+            let fits = |loaded: &Loaded| matches!(loaded, Loaded::Steiner(file) if file.fits_with(tolls));
+            own.keep_prizes(loaded, |finer| {
+                read_if_it_fits(&self.file, finer, library).map(|read| read.filter(fits))
+            })?;
+            if own.round == held.round {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn but_for_what_the_file_decides(
@@ -100,6 +110,17 @@ pub fn default_name(loaded: &Loaded) -> String {
     api::job_name(loaded.name().unwrap_or("unnamed"))
 }
 
+fn read_if_it_fits(
+    file: &Bytes,
+    settings: &JobSettings,
+    library: &Library,
+) -> Result<Option<Loaded>, api::Error> {
+    match library.open(file, settings) {
+        Err(error) if error.kind == ErrorKind::BadInput => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 /// See [`JobSettings::keep_prizes`].
 pub fn keep_prizes(
     settings: &mut JobSettings,
@@ -108,10 +129,7 @@ pub fn keep_prizes(
     library: &Library,
 ) -> Result<Loaded, api::Error> {
     let asked = settings.round.clone();
-    let loaded = settings.keep_prizes(loaded, |finer| match library.open(file, finer) {
-        Err(error) if error.kind == ErrorKind::BadInput => Ok(None),
-        read => read.map(Some),
-    })?;
+    let loaded = settings.keep_prizes(loaded, |finer| read_if_it_fits(file, finer, library))?;
     settings.asked_round = asked.filter(|asked| Some(asked) != settings.round.as_ref());
     Ok(loaded)
 }

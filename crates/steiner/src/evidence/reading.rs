@@ -14,6 +14,7 @@ pub(crate) struct Reading {
     file_bytes: usize,
     /// Those that its costs were rounded to.
     decimals: Option<u32>,
+    lacks_penalties: bool,
     instance: OnceLock<Result<Arc<proof::Instance>, Failure>>,
 }
 
@@ -24,7 +25,18 @@ impl Reading {
     }
 
     pub fn of(file: Text, file_bytes: usize, decimals: Option<u32>) -> Self {
-        Self { file: Mutex::new(Some(file)), file_bytes, decimals, instance: OnceLock::new() }
+        Self {
+            file: Mutex::new(Some(file)),
+            file_bytes,
+            decimals,
+            lacks_penalties: false,
+            instance: OnceLock::new(),
+        }
+    }
+
+    /// As the solver's model does.
+    pub fn lacking_penalties(self, lacks_penalties: bool) -> Self {
+        Self { lacks_penalties, ..self }
     }
 
     pub fn file_bytes(&self) -> usize {
@@ -46,7 +58,8 @@ impl Reading {
         let parse = || {
             let text =
                 lock(&self.file).take().ok_or_else(|| Failure("reading the file has panicked".into()))?;
-            proof::Instance::parse_rounded(&text()?, self.decimals).map(Arc::new).map_err(failure)
+            let file = proof::Instance::parse_rounded(&text()?, self.decimals).map_err(failure)?;
+            Ok(Arc::new(if self.lacks_penalties { file.without_penalties() } else { file }))
         };
         self.instance.get_or_init(parse).clone()
     }

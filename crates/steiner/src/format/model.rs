@@ -31,7 +31,7 @@ pub struct Model {
     pub offset: Cost,
     /// Then a tree that is far from optimal may stand for no plan, though it is below the ceiling.
     pub has_lean_tolls: bool,
-    /// The tolls fit only since the [`penalties`] were left out.
+    /// The tolls and a plan fit only since the [`penalties`] were left out.
     pub lacks_penalties: bool,
     /// Where a hub that hangs holds the empty plan.
     nowhere: Option<Vertex>,
@@ -67,7 +67,7 @@ impl Model {
             };
         }
         let whole = Self::built(Builder::new(file, sites));
-        if whole.offset < TOO_DEAR {
+        if whole.offset < TOO_DEAR && whole.ceiling.as_ref().is_none_or(|tree| tree.cost < TOO_DEAR) {
             return whole;
         }
         // A peer allows for one model while it reads a file.

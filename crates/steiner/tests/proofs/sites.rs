@@ -138,6 +138,40 @@ fn penalties_that_no_best_plan_needs_do_not_overflow_the_tolls() {
 }
 
 #[test]
+fn no_size_of_a_penalty_refuses_a_map() {
+    let mut chosen = 0;
+    for seed in 0..150 {
+        let (mut request, mut random) = (Request::small(seed), rand_pcg::Pcg64Mcg::seed_from_u64(seed));
+        request.case.decimals = 0;
+        let dear = Vec::from_iter((0..request.case.edges.len()).filter(|_| random.random_bool(0.3)));
+        let mut offset_at = |penalty| {
+            dear.iter().for_each(|&edge| request.case.edges[edge].2 = penalty);
+            proof::Instance::parse(request.stp().as_bytes()).unwrap().parse_cost("0")
+        };
+        // The greatest with which the tolls fit.
+        let (mut penalty, mut too_much, without) = (1 << 50, TOO_DEAR, offset_at(TOO_DEAR));
+        while penalty + 1 < too_much {
+            let middle = u64::midpoint(penalty, too_much);
+            *(if offset_at(middle) == without { &mut too_much } else { &mut penalty }) = middle;
+        }
+        _ = offset_at(penalty);
+        let mut cheap = request.clone();
+        cheap.case.edges.retain(|edge| edge.2 < penalty);
+        let Some(optimum) = cheap.optimum() else { continue };
+        let text = request.stp();
+        let offset =
+            search::Instance::offset(&Instance::parse(text.as_bytes(), Settings::default()).unwrap());
+        let mut bytes = &certify_file(&text, random_settings(seed), 1)[..];
+        let (certificate, file) =
+            (proof::Certificate::open(&mut bytes).unwrap(), proof::Instance::parse(text.as_bytes()).unwrap());
+        let (hash, file) = (file.hash(), certificate.choose(file));
+        assert_eq!(certificate.check(&file, 1), Ok(Proved::Optimum(optimum + offset)), "seed {seed}");
+        chosen += usize::from(file.hash() != hash);
+    }
+    assert!(chosen > 0);
+}
+
+#[test]
 fn a_dear_stray_edge_does_not_refuse_a_map_with_no_root_and_auto_rounds_as_ever() {
     let places = |cost: &str, stray: u64| {
         let file = format!(
