@@ -18,6 +18,20 @@ fn stall(fleet: &mut Stage, machine: usize, job: JobId, seconds: u64) {
     fleet.world.machines[machine].disk.stalled = Some((Key::Ledgers(job), until));
 }
 
+/// Restarts the first machine, and returns once the others are ready beside it.
+fn come_back(fleet: &mut Stage, job: JobId, seconds_to_read: u64) {
+    fleet.world.crash(0, Damage::None);
+    fleet.world.network.heal();
+    stall(fleet, 0, job, seconds_to_read);
+    fleet.world.boot(0);
+    let are_ready = |_| {
+        fleet.wait(0.01);
+        let mut others = (1..3).map(|machine| fleet.world.peer(machine).unwrap());
+        others.all(|it| it.neighbours().contains(&fleet.world.machines[0].id) && it.readiness().is_ok())
+    };
+    assert!((0..3000).any(are_ready));
+}
+
 fn its_work_outlives_it(is_forgotten: bool, seconds_to_read: u64) {
     let (mut fleet, job) = with_job(ENDLESS);
     let nodes = fleet.nodes_at(1, job);
@@ -26,16 +40,7 @@ fn its_work_outlives_it(is_forgotten: bool, seconds_to_read: u64) {
     let last = if is_forgotten { resume(&mut fleet, job, Some(Duration::ZERO), 5.0) } else { job };
     is_forgotten.then(|| fleet.ask(1, Request::Forget { job }));
     fleet.wait(100.0);
-    fleet.world.crash(0, Damage::None);
-    fleet.world.network.heal();
-    stall(&mut fleet, 0, job, seconds_to_read);
-    fleet.world.boot(0);
-    let are_ready = |_| {
-        fleet.wait(0.01);
-        let mut others = (1..3).map(|machine| fleet.world.peer(machine).unwrap());
-        others.all(|it| it.neighbours().contains(&fleet.world.machines[0].id) && it.readiness().is_ok())
-    };
-    assert!((0..3000).any(are_ready));
+    come_back(&mut fleet, job, seconds_to_read);
     fleet.world.crash(0, Damage::Wiped);
     fleet.world.boot(0);
     fleet.wait(20.0);
@@ -51,9 +56,25 @@ fn the_others_are_not_ready_until_they_have_its_search_of_a_stopped_job() {
 
 #[test]
 fn nor_until_the_successor_has_that_of_a_forgotten_one() {
-    known::fails("ready-peers-overlook-a-longer-search", "its work is lost", || {
-        its_work_outlives_it(true, 5)
-    });
+    (0..8).for_each(|seconds| its_work_outlives_it(true, seconds));
+}
+
+#[test]
+fn however_long_it_takes_to_read() {
+    [false, true].into_iter().for_each(|is_forgotten| its_work_outlives_it(is_forgotten, 20));
+}
+
+#[test]
+fn nor_until_they_have_that_of_a_job_that_still_runs() {
+    let (mut fleet, job) = with_job(ENDLESS);
+    fleet.cut_off(&[0]);
+    fleet.wait(100.0);
+    let began = fleet.world.now();
+    come_back(&mut fleet, job, 20);
+    assert!(
+        fleet.world.now() - began >= Duration::from_secs(20),
+        "they are ready before it has read its disk"
+    );
 }
 
 #[test]

@@ -5,6 +5,7 @@ use crate::base::snapshot::PlanOffer;
 use crate::base::tuning::SKETCH_PARTS;
 use crate::{Digest, Incarnation, JobId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Comparison {
@@ -25,6 +26,8 @@ pub struct Differences {
     /// The first job that did not fit.
     pub more: Option<JobId>,
     pub reach: Vec<(JobId, Reach)>,
+    /// The jobs of which it may hold a search that it cannot offer yet.
+    pub withheld: BTreeSet<JobId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,13 +9,14 @@
 
 use super::passes::Outcome;
 use super::readiness::NotReady;
+use super::withheld;
 use crate::base::message::{Body, Reach};
 use crate::base::outbox::Outbox;
 use crate::overlay::Overlay;
 use crate::spread::spares::{two_can_fetch, two_suit};
 use crate::truth::{Job, Jobs, SavePoint};
 use crate::{JobId, PeerId, Time};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Debts {
@@ -37,6 +38,8 @@ struct Account {
     paid_up_to: Option<Time>,
     /// A pass that began before this may have missed a loss.
     opened: Time,
+    /// The lines of jobs whose searches every pass since then has found [withheld]. `None` before the first.
+    withheld: Option<BTreeSet<JobId>>,
 }
 
 impl Debts {
@@ -47,7 +50,7 @@ impl Debts {
             *account = Account { opened: out.now(), ..Account::default() };
         }
         account.heard = out.now();
-        if is_alike && jobs.running().next().is_none() {
+        if is_alike && account.has_seen_all() && jobs.running().next().is_none() {
             (account.owed, account.paid_up_to) = (None, Some(out.now()));
         }
         // No gossip reaches a plan that is not open, or carries exact work through a gap.
@@ -76,10 +79,14 @@ impl Debts {
         if outcome.began < account.opened || (needs_searches && !outcome.has_searches) {
             return;
         }
-        // What it offers next would pass for later news. But it may have nothing to offer, so the wait has an end.
-        let has_just_come = account.paid_up_to.is_none() && out.since(account.opened) < out.timing.grace();
-        if outcome.is_premature && has_just_come && !self.was_leaf {
-            return;
+        if !account.has_seen_all() {
+            let lines = outcome.withheld.iter().filter_map(|&job| withheld::line(job, jobs));
+            let is_old = |line: &JobId| account.withheld.as_ref().is_none_or(|old| old.contains(line));
+            account.withheld = Some(lines.filter(|line| !self.was_leaf && is_old(line)).collect());
+            // What it has come to offer must not pass for later news.
+            if account.has_seen_all() {
+                account.owed = None;
+            }
         }
         let first = account.owed.take();
         first.iter().for_each(|first| outcome.narrow_to(first));
@@ -147,7 +154,12 @@ impl Debts {
 }
 
 impl Account {
+    fn has_seen_all(&self) -> bool {
+        self.withheld.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
     fn settle(&mut self, jobs: &Jobs, overlay: &Overlay, out: &Outbox) {
+        let has_seen_all = self.has_seen_all();
         let Some(owed) = &mut self.owed else { return };
         while let Some((&id, &reach)) = owed.reach.first_key_value()
             && let job = jobs.get(id)
@@ -166,7 +178,7 @@ impl Account {
             if out.since(owed.began) > out.timing.news_due() {
                 // What took that long says little of what the neighbour has now.
                 self.paid_up_to = None;
-            } else if owed.has_searches {
+            } else if owed.has_searches && has_seen_all {
                 self.paid_up_to = Some(owed.began);
             }
             self.owed = None;

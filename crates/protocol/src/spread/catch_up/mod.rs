@@ -6,6 +6,7 @@
 mod debts;
 mod passes;
 mod readiness;
+mod withheld;
 
 pub use debts::Debts;
 pub use passes::Passes;

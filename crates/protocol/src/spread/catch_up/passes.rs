@@ -3,6 +3,7 @@
 //! It begins when a beat shows another catalog, narrows the difference down by spans of ids, and then asks for a page
 //! at a time. The peer that lacks something sets the pace, so nothing is sent again while it is still being fetched.
 
+use super::withheld;
 use crate::base::job_set::Difference;
 use crate::base::message::{Body, Comparison, Completeness, Differences, JobState, Reach, Source, Span};
 use crate::base::outbox::Outbox;
@@ -10,7 +11,7 @@ use crate::base::tuning::{PASS_PAGE, PASS_WINDOW};
 use crate::overlay::Overlay;
 use crate::spread::Spread;
 use crate::spread::catalog::{Catalog, lacks};
-use crate::truth::{Job, Jobs, Search};
+use crate::truth::{Jobs, Search};
 use crate::{JobId, PeerId, Time};
 use rand::Rng;
 use search::mix;
@@ -29,8 +30,8 @@ pub struct Outcome {
     pub reach: BTreeMap<JobId, Reach>,
     /// Otherwise that names only the plans that differ, with no nodes.
     pub has_searches: bool,
-    /// It had yet to offer its search of some job that has stopped here.
-    pub is_premature: bool,
+    /// Those whose searches it had [yet to offer](withheld).
+    pub withheld: BTreeSet<JobId>,
 }
 
 impl Outcome {
@@ -110,8 +111,9 @@ impl Passes {
             })
             .collect();
         let source = Source { incarnation: out.config().incarnation, completeness };
-        let is_refilling = self.is_refilling();
-        let differences = Differences { round, source, is_refilling, parts, summaries, more, reach };
+        let (is_refilling, withheld) = (self.is_refilling(), withheld::own(jobs, out));
+        let differences =
+            Differences { round, source, is_refilling, parts, summaries, more, reach, withheld };
         out.send(from, Body::Differences(Box::new(differences)));
     }
 
@@ -125,13 +127,14 @@ impl Passes {
         overlay: &Overlay,
         out: &mut Outbox,
     ) -> Option<Outcome> {
-        let Differences { round, source, is_refilling, parts, summaries, more, reach } = answer;
+        let Differences { round, source, is_refilling, parts, summaries, more, reach, mut withheld } = answer;
         if is_refilling && overlay.is_parent(from, out) {
             self.parent_refilled = out.now();
         }
         // Even an answer that comes too late for its pass is news.
         let (mut lacking, mut too_large, mut plans) = (Vec::new(), Vec::new(), Vec::new());
-        let mut is_premature = false;
+        let stopped = reach.iter().filter(|&&(job, reach)| withheld::misses_stop(job, reach, jobs));
+        withheld.extend(stopped.map(|&(job, _)| job));
         for summary in summaries.into_iter().take(PASS_PAGE) {
             let (job, state) = (summary.job, summary.state);
             plans.extend(state.plan.map(|plan| (job, Reach { plan, nodes: 0, exact_nodes: 0 })));
@@ -139,7 +142,8 @@ impl Passes {
             if jobs.get(job).is_none_or(|job| lacks(job, state)) {
                 self.fetching.push_back((job, state, out.now() + out.timing.silence()));
             }
-            is_premature |= jobs.get(job).is_some_and(|mine| may_yet_offer_search(mine, state));
+            withheld
+                .extend(jobs.get(job).filter(|mine| withheld::misses_forgetting(mine, state)).map(|_| job));
             match jobs.get(job) {
                 Some(mine) if !lacks(mine, JobState { plan: None, ..state }) => {
                     let is_wanted = state.has_file && !mine.verdict().mark().is_forgotten();
@@ -158,11 +162,11 @@ impl Passes {
         pass.spans.extend(parts.into_iter().chain(more.map(|job| span.from(job))));
         let (began, has_searches) = (pass.began, pass.has_searches);
         let outcome = pass.so_far.get_or_insert_with(|| {
-            let (lacking, too_large) = Default::default();
+            let (lacking, too_large, withheld) = Default::default();
             let reach = reach.into_iter().collect();
-            Outcome { began, source, lacking, too_large, reach, has_searches, is_premature: false }
+            Outcome { began, source, lacking, too_large, reach, has_searches, withheld }
         });
-        outcome.is_premature |= is_premature && source.completeness > Completeness::Empty;
+        outcome.withheld.extend(withheld);
         outcome.lacking.extend(lacking);
         outcome.too_large.extend(too_large);
         plans.into_iter().for_each(|(job, reach)| _ = outcome.reach.entry(job).or_insert(reach));
@@ -208,13 +212,5 @@ impl Passes {
         let is_coming =
             out.is_abroad(nearest) && out.since(self.parent_refilled.max(began)) < out.timing.silence();
         (self.fetching.len() < PASS_WINDOW && !is_coming).then_some(nearest)
-    }
-}
-
-/// A peer offers it, or hands it to a successor, only once it has heard of the end and has read its disk.
-fn may_yet_offer_search(mine: &Job, theirs: JobState) -> bool {
-    match mine.verdict().mark().is_forgotten() {
-        true => theirs.ended.is_none_or(|mark| !mark.is_forgotten() && !mark.is_proved()),
-        false => !mine.is_running() && mine.may_have_search() && theirs.kept.is_none(),
     }
 }

@@ -48,7 +48,7 @@ impl Job {
         was_searched && !self.verdict.mark().is_final() && !self.kept.is_released()
     }
 
-    fn has_unread_progress(&self) -> bool {
+    pub fn has_unread_progress(&self) -> bool {
         match self.is_running() {
             true => self.plans.awaits_disk,
             false => self.kept.is_unread() && !self.verdict.mark().is_final(),
