@@ -5,7 +5,7 @@ use crate::remote::{address, revoked_machines, warn_if_exposed};
 use crate::show;
 use anyhow::{Context, Result, ensure};
 use api::{Client, Credential, Revoked};
-use peer::access::{Authority, Issued, Kind, Step};
+use peer::access::{Authority, Issued, Kind, NewKeys, Step};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use tokio::time::timeout;
@@ -70,6 +70,13 @@ impl Keys {
         Authority::change(&self.keys, change)
     }
 
+    /// A change that returns signed lines. They hold for the keys that have replaced these, too.
+    pub fn declare(&self, sign: impl FnOnce(&mut Authority) -> Result<Vec<String>>) -> Result<Vec<String>> {
+        let lines = self.change(sign)?;
+        NewKeys::after(&self.keys)?.iter().try_for_each(|new| new.record(&lines))?;
+        Ok(lines)
+    }
+
     pub fn read(&self) -> Result<Authority> {
         Authority::read(&self.keys)
     }
@@ -130,7 +137,7 @@ impl Audience {
         self.require_peers()?;
         // Returns whether the fleet has a revocation that this copy of the authority lacked.
         let take = |step| {
-            let revocations = keys.change(|authority| authority.revoke(kind, name, step))?;
+            let revocations = keys.declare(|authority| authority.revoke(kind, name, step))?;
             let mut revoked =
                 self.tell(keys, &revocations).context("the fleet may not know of it yet, so repeat this")?;
             let is_behind = keys.change(|authority| authority.learn(&std::mem::take(&mut revoked.others)))?;
@@ -156,8 +163,11 @@ impl Audience {
     }
 
     pub fn tell(&self, keys: &Keys, statements: &[String]) -> Result<Revoked> {
-        let credential = keys.read()?.credential(String::new())?;
-        Ok(self.ask(credential, async |client| client.revoke(statements).await)??)
+        let (authority, mut lines) = (keys.read()?, statements.to_vec());
+        if let Some(new) = NewKeys::after(&keys.keys)? {
+            lines.extend(new.countersign(&authority, statements)?);
+        }
+        Ok(self.ask(authority.credential(String::new())?, async |client| client.revoke(&lines).await)??)
     }
 
     /// Whether a peer says at once that it is revoked. A fleet that is down must not stop a user from being added.

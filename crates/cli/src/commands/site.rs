@@ -42,7 +42,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         Action::Retire { name, keys, fleet } => {
             fleet.require_peers()?;
             let retired = fleet.tell(&keys, &[keys.read()?.sign_retirement(&name)?])?;
-            keys.change(|authority| authority.record(&Statement::SiteRetired(name)))?;
+            keys.declare(|authority| Ok(vec![authority.record(&Statement::SiteRetired(name))?]))?;
             fleet.report(&retired, "retired")?;
         }
     }

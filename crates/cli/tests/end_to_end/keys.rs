@@ -213,7 +213,40 @@ fn a_revocation_between_new_keys_and_the_restart_outlasts_it() {
     fleet.kill(0);
     fleet.start(0);
     fleet.ask("status").exits(0);
-    known::fails("new-keys-undo-a-revocation", "her new file works", || {
-        assert!(list_as(&fleet, "users/ann", 0) == 401, "her new file works");
-    });
+    assert!(list_as(&fleet, "users/ann", 0) == 401, "her new file works");
+}
+
+#[test]
+fn so_does_all_that_the_old_keys_end_though_the_new_files_were_handed_out_before() {
+    let mut fleet = Fleet::of("abc");
+    let job = fleet.submit(PATH_OF_THREE);
+    run(&fleet, "user add ann --role admin -o ann.toml").exits(0);
+    run(&fleet, "user add bob --role admin -o bob.toml").exits(0);
+    run(&fleet, "machine add m1 --site a -o m1.toml").exits(0);
+    let said = fleet.desk.run("init . --rekey").exits(0).stdout;
+    let (old, handed_out) = (said.split_whitespace().last().unwrap(), fleet.desk.read("fleet.toml"));
+    let tell_as_old =
+        |fleet: &Fleet, words| fleet.desk.run(&format!("{words} --keys {old} --peer {}", fleet.api(0)));
+    for words in ["user revoke ann", "user revoke shared", "machine revoke m1"] {
+        tell_as_old(&fleet, words).exits(0);
+    }
+    fleet.kill(2);
+    eventually("the site is retired", || tell_as_old(&fleet, "site retire c").stdout.contains("retired"));
+    fleet.kill_all();
+    fleet.desk.write("fleet.toml", handed_out);
+    for _ in 0..2 {
+        (0..2).for_each(|peer| fleet.start(peer));
+        fleet.ask_as("users/bob", &fleet.api(1), &format!("result {job} --wait")).exits(0);
+        assert_eq!(["users/ann", "client"].map(|user| list_as(&fleet, user, 1)), [401; 2]);
+        let machines = fleet.http_as("users/bob", 1, "GET /v1/revocations", b"").1;
+        assert!(machines.contains("revoked-machine.m1."));
+        assert!(!fleet.desk.read("log-1").contains("missed a machine's revocation"));
+        fleet.kill_all();
+    }
+    assert!(fleet.desk.read("data-1/revocations").contains("\nretired-site.c."));
+    assert!(!fleet.desk.read("data-1/revocations").contains("for-new-keys"));
+    run(&fleet, "machine add m2 --site c -o m2.toml").complains(2, "one of a, b");
+    run(&fleet, "user add ann --role admin -o again.toml").exits(0);
+    (0..2).for_each(|peer| fleet.start(peer));
+    fleet.ask_as("again", &fleet.api(1), &format!("result {job} --wait")).exits(0);
 }

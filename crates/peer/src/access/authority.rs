@@ -318,7 +318,7 @@ impl Authority {
         Serial(number)
     }
 
-    fn signer(&self) -> Result<Signer> {
+    pub(super) fn signer(&self) -> Result<Signer> {
         Signer::from_seed(&self.signing_seed).context("the authority's signing key is damaged")
     }
 }
@@ -380,7 +380,7 @@ impl Authority {
                 }
             }
             Statement::SiteAdded(_, serial) => self.clock = self.clock.max(serial.number().unwrap_or(0)),
-            Statement::SiteRetired(_) => {}
+            Statement::SiteRetired(_) | Statement::ForNewKeys(_) => {}
         }
         Ok(line)
     }
@@ -401,8 +401,7 @@ impl Authority {
     fn ended(&self) -> Ended {
         let mut ended = Ended::default();
         for line in &self.statements {
-            if let Some(Statement::Revoked(holder)) = api::Verifier::parts(line).and_then(Statement::of_parts)
-            {
+            if let Some(Statement::Revoked(holder)) = Statement::unchecked(line) {
                 ended.add(&holder);
             }
         }

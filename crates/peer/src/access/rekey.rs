@@ -2,6 +2,7 @@
 
 use super::certificates::{Name, names_of};
 use super::key_folder::KeyFolder;
+use super::new_keys::OLD_KEYS;
 use super::statement::{SHARED, Verifier};
 use super::{Authority, Issued, Kind, files};
 use anyhow::{Context, Result};
@@ -92,7 +93,7 @@ fn stand_in(directory: &Path) -> Result<Authority> {
 
 /// The files are only copied, so that a rekeying that fails can be repeated from them.
 fn set_aside(directory: &Path) -> Result<PathBuf> {
-    let backup = directory.join(format!("before-rekey-{}", crate::since_1970().as_millis()));
+    let backup = directory.join(format!("{OLD_KEYS}{}", crate::since_1970().as_millis()));
     durable::create_folder(&backup, 0o700)?;
     let present = |names: &[&'static str]| {
         Vec::from_iter(names.iter().copied().filter(|name| directory.join(name).exists()))

@@ -18,7 +18,7 @@ impl Sites {
             match statement {
                 Statement::SiteAdded(name, serial) => added.push((serial.0, name)),
                 Statement::SiteRetired(name) => retired.push(name),
-                Statement::Revoked(_) => {}
+                Statement::Revoked(_) | Statement::ForNewKeys(_) => {}
             }
         }
         added.sort();

@@ -18,6 +18,7 @@ pub const SHARED: &str = "shared";
 const MOST_NAME_BYTES: usize = 48;
 /// Between a token's role and its end.
 const UNTIL: &str = "-until-";
+const FOR_NEW_KEYS: &str = "for-new-keys";
 
 /// The bearer of a valid token.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,6 +38,8 @@ pub enum Statement {
     /// The serial is a time, and gives the site its place in the list.
     SiteAdded(String, Serial),
     SiteRetired(String),
+    /// A line that [the next keys](super::new_keys) have signed. It means nothing until a peer starts with those.
+    ForNewKeys(String),
 }
 
 impl User {
@@ -58,15 +61,30 @@ impl Statement {
             }
             Self::SiteAdded(name, serial) => ("added-site".into(), name, *serial),
             Self::SiteRetired(name) => ("retired-site".into(), name, Serial(0)),
+            Self::ForNewKeys(line) => (FOR_NEW_KEYS.into(), line, Serial(0)),
         }
     }
 
-    pub(super) fn of_parts((what, name, serial): (&str, String, Serial)) -> Option<Self> {
+    /// What a line says, whoever has signed it.
+    pub fn unchecked(line: &str) -> Option<Self> {
+        api::Verifier::parts(line).and_then(Self::of_parts)
+    }
+
+    /// The line within one that is [for new keys](Self::ForNewKeys), or else the line itself.
+    pub fn unwrapped(line: &str) -> String {
+        match Self::unchecked(line) {
+            Some(Self::ForNewKeys(inner)) => inner,
+            _ => line.into(),
+        }
+    }
+
+    fn of_parts((what, name, serial): (&str, String, Serial)) -> Option<Self> {
         Some(match what {
             "revoked-user" => Self::Revoked(Holder { kind: Kind::User, name, serial }),
             "revoked-machine" => Self::Revoked(Holder { kind: Kind::Machine, name, serial }),
             "added-site" => Self::SiteAdded(name, serial),
             "retired-site" => Self::SiteRetired(name),
+            FOR_NEW_KEYS => Self::ForNewKeys(name),
             _ => return None,
         })
     }
@@ -74,7 +92,7 @@ impl Statement {
     /// Whether a peer that lacks this line may admit a machine that others do not, or count the sites differently.
     /// It checks no signature.
     pub(super) fn concerns_peers(line: &str) -> bool {
-        !line.starts_with("revoked-user.")
+        !line.starts_with("revoked-user.") && !line.starts_with(FOR_NEW_KEYS)
     }
 }
 
@@ -86,6 +104,7 @@ impl fmt::Display for Statement {
             }
             Self::SiteAdded(name, _) => write!(formatter, "new site {name}"),
             Self::SiteRetired(name) => write!(formatter, "site {name}"),
+            Self::ForNewKeys(_) => formatter.write_str("a line for new keys"),
         }
     }
 }

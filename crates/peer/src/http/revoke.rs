@@ -57,10 +57,11 @@ pub async fn revoke(
     let new = Vec::from_iter(lines.iter().copied().filter(|line| !state.revocations.holds(line)));
     // One line of the audit log must be able to say what was revoked.
     for line in &new {
-        match (&first, verify(line)?) {
-            (Statement::Revoked(one), Statement::Revoked(other))
+        verify(line)?;
+        match (&first, Statement::unchecked(&Statement::unwrapped(line))) {
+            (Statement::Revoked(one), Some(Statement::Revoked(other)))
                 if (one.kind, &one.name) == (other.kind, &other.name) => {}
-            (first, other) if *first == other => {}
+            (first, Some(other)) if *first == other => {}
             _ => return Err(bad_input("a request revokes one name, or retires one site")),
         }
     }
@@ -75,6 +76,9 @@ pub async fn revoke(
         }
         Statement::SiteAdded(..) => {
             return Err(bad_input("a fleet learns of a new site from its first peer"));
+        }
+        Statement::ForNewKeys(_) => {
+            return Err(bad_input("a line for new keys follows the one that it repeats"));
         }
     };
     if !new.is_empty() {

@@ -107,6 +107,7 @@ impl Revocations {
         revocations.has_jobs = (has_jobs && !is_whole && !looks_whole(text.as_bytes())).into();
         revocations.merge(&text);
         revocations.saved = Mutex::new(is_whole.then(|| revocations.held.borrow().state()));
+        revocations.merge(&Vec::from_iter(text.lines().map(Statement::unwrapped)).join("\n"));
         // After new keys the file has the disk's statements under other signatures. Those are no news.
         let known = BTreeSet::from_iter(text.lines().filter_map(unsigned));
         let mut lines = fleet.revocations.clone();
@@ -224,7 +225,7 @@ impl Revocations {
 
     /// Those that change the sites, one a line.
     pub fn text_of_sites(&self) -> String {
-        let is_of_sites = |line: &&str| !line.starts_with("revoked-");
+        let is_of_sites = |line: &&str| line.starts_with(ADDED_SITE) || line.starts_with("retired-site.");
         self.text().lines().filter(is_of_sites).flat_map(|line| [line, "\n"]).collect()
     }
 
@@ -242,6 +243,7 @@ impl Revocations {
                 }
                 Statement::SiteAdded(site, _) => tracing::info!(site, "site added"),
                 Statement::SiteRetired(site) => tracing::info!(site, "site retired"),
+                Statement::ForNewKeys(_) => {}
             }
         }
     }

@@ -50,6 +50,16 @@ fn new_keys_make_only_those_peers_late_that_had_missed_a_revocation() {
 }
 
 #[test]
+fn stolen_keys_leave_nothing_that_the_new_ones_believe() {
+    let ((mut stolen, old, _), (new, _)) =
+        (Authority::generate(None, vec!["a".into()], &[]).unwrap(), revoked(["ann", "bob"]));
+    let line = stolen.revoke(Kind::User, "ann", Step::Short).unwrap().remove(0);
+    let text = stolen.record(&Statement::ForNewKeys(line)).unwrap();
+    assert!(Revocations::open(&old, stored(text.clone()), true).holds(&text));
+    assert_eq!(Revocations::open(&new, stored(text), true).count(), 0);
+}
+
+#[test]
 fn a_revocation_is_short_and_ends_every_credential_whatever_the_history_of_its_name() {
     let (mut authority, fleet, _) = Authority::generate(None, vec!["a".into()], &[]).unwrap();
     let revocations = Revocations::open(&fleet, None, false);
