@@ -23,6 +23,21 @@ is_free() { flock --nonblock --conflict-exit-code 99 "$1" true || [ $? -ne 99 ];
 # Another site's name may begin with this one's.
 is_of_site() { [ -e "$1/site-$GRIDWISE_SITE" ] || ! compgen -G "$1/site-*" > /dev/null; }
 last_used_first() { ls -dt "$DATA_ROOT/$GRIDWISE_SITE"-* 2> /dev/null; }
+# This file names the job that last ran a peer there.
+job_file() { echo "$DATA_ROOT/.job-${1##*/}"; }
+
+# A shared file system may keep a crashed node's locks for minutes. A site that went on without those directories would start empty.
+locked_by_ended_jobs() {
+    local path job running
+    running=$(squeue --noheader --all --states=RUNNING,SUSPENDED --format=%A) || return 0
+    while IFS= read -r path; do
+        job=$(cat "$(job_file "$path")" 2> /dev/null) || continue
+        if [ "$job" = "$SLURM_JOB_ID" ] || ! grep -qxF "$job" <<< "$running"; then is_free "$path" || echo "$path"; fi
+    done < <(last_used_first)
+}
+STALE=$(locked_by_ended_jobs)
+export STALE
+is_stale() { grep -qxF "$1" <<< "$STALE"; }
 
 # The nodes that this site's directories are named after, the last used first.
 free_directories() {
@@ -30,7 +45,7 @@ free_directories() {
     local path seconds_left=120
     while IFS= read -r path; do
         is_of_site "$path" || continue
-        until is_free "$path"; do
+        until is_free "$path" || is_stale "$path"; do
             ((seconds_left-- > 0)) || continue 2
             sleep 1
         done
@@ -62,14 +77,19 @@ supervise() {
     former=$(awk -v node="$SLURMD_NODENAME" '$1 == node "" { print $2 }' <<< "$TAKEOVERS")
     data=$DATA_ROOT/$GRIDWISE_SITE-${former:-$SLURMD_NODENAME}
     trap is_over=1 TERM INT
+    if is_stale "$data"; then
+        echo "waiting for the lock that an ended job has left on $data" >&2
+        until [ -n "$is_over" ] || is_free "$data"; do sleep 1; done
+    fi
     until [ -n "$is_over" ]; do
         data=$(this_or_another "$data")
+        mkdir -p "$DATA_ROOT" && echo "$SLURM_JOB_ID" > "$(job_file "$data")"
         gridwise peer --data "$data"
         [ $? -ne 2 ] || return 2
         [ -n "$is_over" ] || sleep 1
     done
 }
-export -f supervise this_or_another is_free is_of_site last_used_first
+export -f supervise this_or_another is_free is_stale is_of_site job_file last_used_first
 
 # A dead node must not end the step.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none bash -c supervise

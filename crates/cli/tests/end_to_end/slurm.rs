@@ -8,6 +8,9 @@ use std::time::UNIX_EPOCH;
 const SCRIPT: &str = include_str!("../../../../deploy/slurm/site.sbatch");
 const STAND_INS: &str = r#"
 scontrol() { tr , '\n' <<< "$3"; }
+# Each job is new, and Slurm still lists the others.
+export SLURM_JOB_ID=$$
+squeue() { cat "$DATA_ROOT"/.job-* || true; }
 srun() {
     # Another job's peer gets to this directory first.
     if [ -d "$DATA_ROOT/a-contested" ]; then exec 8< "$DATA_ROOT/a-contested"; flock 8; fi
@@ -22,8 +25,12 @@ sleep() { flock --unlock 7 2> /dev/null || true; }
 
 /// The directory that each node's peer is given.
 fn allocate(desk: &Desk, site: &str, nodes: &str) -> Vec<String> {
+    allocate_with("", desk, site, nodes)
+}
+
+fn allocate_with(more: &str, desk: &Desk, site: &str, nodes: &str) -> Vec<String> {
     let mut bash = Command::new("bash");
-    bash.args(["-c", &format!("{STAND_INS}{SCRIPT}"), "site.sbatch", "fleet.toml", site]);
+    bash.args(["-c", &format!("{STAND_INS}{more}\n{SCRIPT}"), "site.sbatch", "fleet.toml", site]);
     let ran = bash.arg(desk.path("our data")).env("SLURM_JOB_NODELIST", nodes).output().unwrap();
     assert!(ran.status.success(), "{ran:?}");
     String::from_utf8(ran.stdout).unwrap().lines().map(String::from).collect()
@@ -61,4 +68,23 @@ fn a_node_whose_directory_another_job_has_taken_finds_the_one_that_is_left() {
     ["n3", "contested"].into_iter().for_each(|node| assert_eq!(allocate(&desk, "a", node), ["a-n2"]));
     other.lock().unwrap();
     assert_eq!(allocate(&desk, "a", "contested"), ["a-contested+"]);
+}
+
+#[test]
+fn a_lock_that_outlives_its_job_is_waited_for_and_a_running_jobs_is_not() {
+    const FOR_FIVE_MINUTES: &str = r#"exec 6< "$3/a-n1"; flock 6
+        sleep() { ((++slept < 300)) || flock --unlock 6; }; export -f sleep; export slept=0"#;
+    for (slurm, expected) in [
+        ("SLURM_JOB_ID=7", "a-n1"),
+        ("SLURM_JOB_ID=8; squeue() { echo 8; }", "a-n1"),
+        ("SLURM_JOB_ID=8; squeue() { seq 7 8; }", "a-n2"),
+    ] {
+        let desk = Desk::new();
+        assert_eq!(allocate_with("SLURM_JOB_ID=7", &desk, "a", "n1"), ["a-n1"]);
+        assert_eq!(
+            allocate_with(&format!("{FOR_FIVE_MINUTES}\n{slurm}"), &desk, "a", "n2"),
+            [expected],
+            "{slurm}"
+        );
+    }
 }
