@@ -18,6 +18,9 @@ A start that finds the two alike is the **heir** of up to 14 boots. It is still 
 
 One story is left: the disk runs on another machine, joins a seal there, and comes back as a snapshot from before. That seal had half of the weight without this disk. So an heir is believed alone only among a whole quorum of sound disks, which meets that half, or if no keeper is unheard.
 
+A death between the two counts leaves the disk one ahead, and a snapshot can then take that write away unnoticed. Nobody has heard of it, since a write returns only once memory has counted it.
+A boot that reads it has first put its own name into both copies, so from then on that rollback shows.
+
 **What it assumes.** A machine's memory is not rolled back. A running keeper has always assumed that.
 
 **Wrong guesses.** A start at first deleted the counts of all directories that were gone. Two fleets in separate mount namespaces then deleted each other's, so a count must also be ten minutes old.

@@ -287,6 +287,55 @@ fn an_upgrade_is_no_restore_unless_the_disk_cannot_tell_but_a_backup_from_before
 }
 
 #[test]
+fn links_before_the_upgrade_make_a_copy_only_if_some_lead_back() {
+    for restore in ["", "rm data/*; cp -al backup/. data", "rm data/keepers; ln backup/keepers data"] {
+        for backs_up_again in [false, true] {
+            let machine = anchored(Times::of);
+            let has_births = Times::of(&machine.path("data").metadata().unwrap()).born.is_some();
+            machine.run("cp -al data backup");
+            match backs_up_again {
+                true => machine.run(&format!("sleep 1\n{restore}\nsleep 0.1; cp -al data again")),
+                false => machine.run(restore),
+            }
+            // A busy machine may have been slower to make it than any peer's write.
+            let [folder, record] =
+                ["data", "data/keepers"].map(|it| Times::of(&machine.path(it).metadata().unwrap()));
+            let can_tell = has_births && folder.changed < record.modified + Duration::from_secs(1);
+            assert_eq!(machine.is_doubted(), !restore.is_empty() || !can_tell, "{restore}, {backs_up_again}");
+        }
+    }
+}
+
+#[test]
+fn nor_is_an_upgrade_a_restore_where_there_are_no_births() {
+    let is_doubted = anchored(FILE_SYSTEMS[2].1).is_doubted();
+    known::fails("an-upgrade-without-births-passes-for-a-restore", "a copy", || {
+        assert!(!is_doubted, "a copy")
+    });
+}
+
+#[test]
+fn a_write_that_memory_never_counted_may_be_rolled_back_only_until_a_boot_has_read_it() {
+    for (is_read, is_rolled_back) in [(false, false), (false, true), (true, false), (true, true)] {
+        let machine = Machine::new(Times::of);
+        let (store, _) = machine.boot();
+        let copies = [
+            machine.path("data").join(baton::ON_DISK),
+            baton::path_in_memory(&store.path.canonicalize().unwrap()),
+        ];
+        let [on_disk, in_memory] = copies.each_ref().map(|path| fs::read(path).unwrap());
+        store.write(Key::Job(JOB), &record("new")).unwrap();
+        assert_ne!(fs::read(&copies[1]).unwrap(), in_memory, "a write was confirmed before it was counted");
+        drop(store);
+        // The process has died between the two counts.
+        fs::write(&copies[1], in_memory).unwrap();
+        is_read.then(|| machine.boot());
+        is_rolled_back.then(|| fs::write(&copies[0], on_disk).unwrap());
+        assert_eq!(machine.boot().0.baton.ancestors.is_empty(), is_read && is_rolled_back);
+    }
+}
+
+#[test]
 fn a_late_peers_note_is_not_believed_with_any_bit_flipped() {
     let folder = tempfile::tempdir().unwrap();
     Note { missed: [7].into(), since: GRAIN, vouched: vec![1] }.write(folder.path()).unwrap();
