@@ -218,7 +218,12 @@ fn a_revocation_between_new_keys_and_the_restart_outlasts_it() {
 
 #[test]
 fn so_does_all_that_the_old_keys_end_though_the_new_files_were_handed_out_before() {
-    let mut fleet = Fleet::of("abc");
+    let mut fleet = Fleet::stopped("abc");
+    // A retirement makes the peers read their files again.
+    let old_files = ["machine-0.toml", "machine-1.toml"];
+    old_files.iter().for_each(|file| fleet.desk.write(file, fleet.desk.read("fleet.toml")));
+    fleet.start_all();
+    fleet.await_founding();
     let job = fleet.submit(PATH_OF_THREE);
     run(&fleet, "user add ann --role admin -o ann.toml").exits(0);
     run(&fleet, "user add bob --role admin -o bob.toml").exits(0);
@@ -232,8 +237,8 @@ fn so_does_all_that_the_old_keys_end_though_the_new_files_were_handed_out_before
     }
     fleet.kill(2);
     eventually("the site is retired", || tell_as_old(&fleet, "site retire c").stdout.contains("retired"));
-    fleet.kill_all();
-    fleet.desk.write("fleet.toml", handed_out);
+    (0..2).for_each(|peer| fleet.kill(peer));
+    old_files.iter().for_each(|file| fleet.desk.write(file, &handed_out));
     for _ in 0..2 {
         (0..2).for_each(|peer| fleet.start(peer));
         fleet.ask_as("users/bob", &fleet.api(1), &format!("result {job} --wait")).exits(0);
@@ -241,7 +246,7 @@ fn so_does_all_that_the_old_keys_end_though_the_new_files_were_handed_out_before
         let machines = fleet.http_as("users/bob", 1, "GET /v1/revocations", b"").1;
         assert!(machines.contains("revoked-machine.m1."));
         assert!(!fleet.desk.read("log-1").contains("missed a machine's revocation"));
-        fleet.kill_all();
+        (0..2).for_each(|peer| fleet.kill(peer));
     }
     assert!(fleet.desk.read("data-1/revocations").contains("\nretired-site.c."));
     assert!(!fleet.desk.read("data-1/revocations").contains("for-new-keys"));
