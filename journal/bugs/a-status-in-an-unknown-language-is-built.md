@@ -8,12 +8,14 @@ Class 1. Cannot be fixed. Found by the outside test of the readers' fixes.
 
 **What is mended.** To find no word of a status shows nothing in a language that the lists lack. So a file with letters that English lacks, and with no known heading, is refused
 if a column sorts its cables by two to six words that no tariff asks for. That finds `käytössä`, `plánováno` and `計画`. No word was added to a list.
+A `name` or a `description`, which a KML has in any language, no longer turns that off if such a word has those letters and no capital.
 
-**Why the rest cannot be.** But for its words, the file above is the same as one with `city` and `telco` under `owner`, or with federal states under `state`. Those are cable with no status, which must be read.
-A rule that knows none of the words treats them alike, and every dictionary lacks some.
+**Why the rest cannot be.** Take the same lines with `kaupunki` and `valtio` (city and state) under `omistaja` (owner). That is cable with no status, which must be read.
+The two files have one shape, one alphabet and one language, so no rule of structure tells them apart, nor one that detects the language. Only a Finnish dictionary does, and none helps with the codes `1` and `2`.
+To compare the plans does not help either: without one owner's cable the plan differs too. So both are read, or both are refused.
 
 **Tried.** Refusing every such column, in any file with no status, was built. It finds `tila`, and refuses the ordinary duct with two owners of `a_duct_pays_this_quarters_rent_by_any_of_its_attributes`.
 
 **Cost.** A file in such a language with a column of materials or owners needs `--column status=none`.
 
-**Test.** In `crates/maps/tests/imports/doubts.rs`: `kinds_of_cable_in_an_unknown_language_are_asked_about`, and the expected failure `a_status_in_any_language_is_not_free`.
+**Test.** In `crates/maps/tests/imports/doubts.rs`: `kinds_of_cable_in_an_unknown_language_are_asked_about`, `a_name_does_not_show_that_a_files_language_is_known`, and the expected failure `a_status_in_any_language_is_not_free`.

@@ -7,6 +7,7 @@ use crate::error::quote;
 use crate::hashing::HashSet;
 use crate::read::report::{Kind, Report};
 use crate::read::table::yes_or_no;
+use crate::read::word::uncommented;
 use std::collections::{BTreeMap, BTreeSet};
 
 const MOST_EXAMPLES: usize = 3;
@@ -44,7 +45,9 @@ impl Tariffs {
         }
         for (_, row) in self.rows.iter().enumerate().filter(|(place, _)| !tally.priced.contains(place)) {
             let names = row.conditions.iter().map(|(name, _)| &**name);
-            columns.extend(names.filter(|&name| !is_implied(name) && !tally.attributes.contains(name)));
+            columns.extend(
+                names.filter(|&name| !is_implied(name) && !tally.attributes.contains(uncommented(name))),
+            );
             let is_unused = match row.crosses().filter(|word| yes_or_no(word).is_none()) {
                 Some(word) if !barriers.iter().any(|kind| barriers::is_a(kind, word)) => {
                     warnings.push(format!(

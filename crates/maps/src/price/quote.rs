@@ -6,6 +6,7 @@ use super::tariffs::Tariffs;
 use crate::read::gis::{Fields, OWN_TRENCH, RATE, is_same_word};
 use crate::read::tags::CLASS;
 use crate::read::tags::level::{BRIDGE, TUNNEL};
+use crate::read::word::uncommented;
 
 /// What names a road, and what a later phase needs in order to join it.
 const ALWAYS: &[&str] = &["name", "ref", "id", "osm_id", BRIDGE, TUNNEL, "layer", CROSSES, OWN_TRENCH];
@@ -85,7 +86,7 @@ impl Tariffs {
                 .copied()
                 .chain(asked())
                 .chain(cut)
-                .any(|name| is_same_word(name, own))
+                .any(|name| is_same_word(uncommented(name), uncommented(own)))
         };
         all.iter()
             .filter(|(name, _)| is_asked(name))

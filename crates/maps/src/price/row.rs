@@ -6,6 +6,7 @@ use crate::read::gis::{Fields, OWN_TRENCH, is_same_word};
 pub use crate::read::sheet::columns::NEVER;
 use crate::read::table::yes_or_no;
 use crate::read::tags::{CLASS, level};
+use crate::read::word::uncommented;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -136,9 +137,13 @@ impl Tariff {
     }
 }
 
-/// Of the attribute that a column is for.
+/// Of the attribute that a column is for. A sheet's first heading has lost any `#`, so that makes no other name.
 pub fn value(fields: &Fields, name: &str) -> Option<String> {
-    fields.text(&[name, name.get(..SHAPEFILE_LETTERS).unwrap_or(name)])
+    fields.text(&[name, name.get(..SHAPEFILE_LETTERS).unwrap_or(name)]).or_else(|| {
+        let (own, _) =
+            fields.unparsed().find(|(own, _)| is_same_word(uncommented(own), uncommented(name)))?;
+        fields.text(&[own])
+    })
 }
 
 pub fn is_for((name, value): &(String, String), own: &str) -> bool {

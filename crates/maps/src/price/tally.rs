@@ -4,6 +4,7 @@ use super::row::{EXISTING, Line};
 use crate::hashing::HashSet;
 use crate::read::gis::Fields;
 use crate::read::tags::CLASS;
+use crate::read::word::uncommented;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 
@@ -67,7 +68,7 @@ impl Tally {
 
     fn count(&mut self, line: Line, rows: &[usize]) {
         if let Line::Road(_, fields) | Line::Existing(fields) = line {
-            self.attributes.extend(fields.iter().map(|(name, _)| name.trim().to_lowercase()));
+            self.attributes.extend(fields.iter().map(|(name, _)| uncommented(name.trim()).to_lowercase()));
         }
         match line {
             Line::Road(class, fields) => {

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod choice;
+mod encoding;
 mod exchanges;
 pub mod gis;
 pub mod given;

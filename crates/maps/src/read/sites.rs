@@ -50,11 +50,12 @@ impl<'a> Sites<'a> {
         hints: &'a Hints,
         reader: Reader<'a>,
     ) -> Result<Self, ImportError> {
-        let (table, plural, budget) =
+        let (mut table, plural, budget) =
             (Table::read(dataset, form, Purpose::Sites, hints, reader)?, form.name, reader.budget);
         if table.rows.is_empty() {
             return Err(ImportError::in_file(table.file, format!("there are no {plural} in it")));
         }
+        [REVENUE, PREMISES, SERVE, REQUIRED].into_iter().for_each(|column| table.empty_nulls(column));
         let has_half_a_grid = !table.has(LATITUDE) && table.headings.iter().any(|own| X.contains(&&**own));
         table.require(if table.has(X) || has_half_a_grid { &[Y, X] } else { &[LATITUDE, LONGITUDE] })?;
         let letters: usize = table.headings.iter().map(String::len).sum();
@@ -178,6 +179,11 @@ impl Reading<'_> {
 
     fn revenue(&self, row: &Row) -> Result<Amount, ImportError> {
         let (cell, what) = (self.table.cell(row, REVENUE), "a revenue from 0 to a million million");
+        if is_blank(cell.text) {
+            return Err(
+                cell.expected("a revenue, 0 for none, or an empty cell for a site that must be served")
+            );
+        }
         let text = self.revenues.read(&cell, what)?;
         let fits = text.parse().is_ok_and(|revenue: f64| revenue <= MOST_REVENUE);
         Amount::parse(&text).filter(|_| fits).ok_or_else(|| cell.expected(what))

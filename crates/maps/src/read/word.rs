@@ -16,6 +16,16 @@ pub fn is_bare(text: &str, word: &str) -> bool {
     letters(text).eq(word.chars())
 }
 
+/// numpy writes the headings as a comment, so the first has this mark.
+pub fn uncommented(heading: &str) -> &str {
+    heading.strip_prefix('#').map(str::trim_start).filter(|rest| !rest.is_empty()).unwrap_or(heading)
+}
+
+/// As R and databases write a blank. Nobody types these for nought, as one may `-`, `n/a` or `None`.
+pub fn is_null(text: &str) -> bool {
+    ["NA", "\\N"].contains(&text) || is_bare(text, "null")
+}
+
 /// Of a tag, a class or a status. As a name or an amount, `NA` and `None` may mean something.
 pub fn is_blank(text: &str) -> bool {
     let is_dash = |letter| matches!(letter, '-' | '‐'..='―' | '−');

@@ -144,6 +144,15 @@ fn kinds_of_cable_in_an_unknown_language_are_asked_about() {
 }
 
 #[test]
+fn a_name_does_not_show_that_a_files_language_is_known() {
+    let named =
+        |heading: &str, values: [&str; 2]| cables(&values.map(|own| json!({"name": "7", heading: own})));
+    assert_refused(named("tila", ["suunniteltu", "käytössä"]), "--built HEADING=VALUE");
+    named("city", ["Köln", "Bonn"]).plan().assert_costs(0.0);
+    named("eigentümer", ["Stadt", "Kreis"]).plan().assert_costs(0.0);
+}
+
+#[test]
 fn punctuation_or_an_owners_name_is_no_status() {
     column("ward", json!(["St Mary’s", "Abbey – east"])).plan().assert_costs(0.0);
     column("owner", json!(["Telefónica", "Orange"])).plan().assert_costs(0.0);

@@ -11,6 +11,7 @@ mod curves;
 mod doubts;
 mod drops;
 mod edits;
+mod exports;
 mod fees;
 mod files;
 mod flags;

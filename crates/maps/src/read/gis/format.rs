@@ -2,9 +2,9 @@
 
 use super::archive::Archive;
 use super::dataset::BYTE_ORDER_MARK;
+use crate::read::encoding::utf_16;
 use crate::read::sheet;
 use crate::{Budget, ImportError};
-use encoding_rs::{Encoding, UTF_8};
 
 const HEAD_BYTES: usize = 200;
 pub const GZIP: &[u8] = b"\x1f\x8b";
@@ -38,10 +38,6 @@ impl Format {
         ];
         signs.into_iter().find_map(|(format, fits)| fits.then_some(format))
     }
-}
-
-pub(super) fn utf_16(bytes: &[u8]) -> Option<&'static Encoding> {
-    Encoding::for_bom(bytes).map(|(own, _)| own).filter(|&own| own != UTF_8)
 }
 
 pub(crate) fn is_sheet(bytes: &[u8], budget: &Budget) -> Result<bool, ImportError> {

@@ -147,7 +147,9 @@ fn shape(text: &str, purpose: Purpose) -> Result<Option<Geometry>, String> {
                 Parts::of(purpose, |parts| geozero::wkb::process_wkb_geom(&mut &bytes[..], parts))
                     .map_err(|_| fault)
             }),
-        None => Parts::of(purpose, |parts| walk(without_system(text).1, "", 0, 0, parts)),
+        None => {
+            Parts::of(purpose, |parts| walk(&without_system(text).1.replace('\u{a0}', " "), "", 0, 0, parts))
+        }
     }
 }
 
@@ -164,7 +166,8 @@ impl<'a> Text<'a> {
             Some((head, rest)) => (head.to_uppercase(), Some(rest.strip_suffix(')')?)),
             None => (text.trim().to_uppercase().strip_suffix("EMPTY")?.to_owned(), None),
         };
-        let head = head.trim_end_matches([' ', 'Z', 'M']);
+        let head =
+            head.trim_end_matches(|letter: char| letter.is_whitespace() || ['Z', 'M'].contains(&letter));
         Some(Self { kind: KINDS.split_whitespace().chain([""]).find(|&kind| kind == head)?, body })
     }
 }

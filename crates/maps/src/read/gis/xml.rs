@@ -1,9 +1,9 @@
 //! XML as small trees, one at a time, so that a large file is never held whole.
 
 use super::dataset::Fault;
-use super::format::utf_16;
 use crate::Budget;
-use quick_xml::encoding::DecodingReader;
+use crate::read::encoding::utf_16;
+use encoding_rs::{Encoding, UTF_8};
 use quick_xml::escape::resolve_html5_entity;
 use quick_xml::events::{BytesRef, BytesStart, Event};
 
@@ -11,6 +11,8 @@ use quick_xml::events::{BytesRef, BytesStart, Event};
 const MOST_DEPTH: usize = 100;
 const BYTES_PER_ELEMENT: usize = 400;
 const BYTES_PER_LETTER: usize = 8;
+/// The declaration lies within so many.
+const HEAD_BYTES: usize = 4096;
 
 #[derive(Default)]
 pub struct Element {
@@ -52,20 +54,21 @@ pub fn read(
     budget: &Budget,
     mut take: impl FnMut(&Element, &[Element]) -> Result<bool, Fault>,
 ) -> Result<(), Fault> {
-    let mut reader = quick_xml::Reader::from_reader(DecodingReader::new(bytes));
-    reader.config_mut().expand_empty_elements = true;
     budget.spend(BYTES_PER_LETTER * bytes.len())?;
+    // A program that saves it in UTF-16 may leave the declaration as it was.
+    let (text, encoding, is_damaged) =
+        utf_16(bytes).or_else(|| declared(bytes)).unwrap_or(UTF_8).decode(bytes);
+    if is_damaged {
+        Err(format!("its XML is damaged, or is not in {}", encoding.name()))?;
+    }
+    let mut reader = quick_xml::Reader::from_str(&text);
+    reader.config_mut().expand_empty_elements = true;
     // Each open element comes with what was held when it began.
-    let (mut open, mut marks, mut held, mut buffer) = (Vec::<Element>::new(), Vec::new(), 0, Vec::new());
+    let (mut open, mut marks, mut held) = (Vec::<Element>::new(), Vec::new(), 0);
     loop {
-        buffer.clear();
         let mut add =
             |text: &str| open.last_mut().into_iter().for_each(|element| element.text.push_str(text));
-        match reader.read_event_into(&mut buffer).map_err(|error| format!("its XML is damaged: {error}"))? {
-            // A program that saves it in UTF-16 may leave the declaration as it was.
-            Event::Decl(head) if utf_16(bytes).is_none() => {
-                head.encoder().into_iter().for_each(|own| reader.get_mut().set_encoding(own))
-            }
+        match reader.read_event().map_err(|error| format!("its XML is damaged: {error}"))? {
             Event::Start(_) if marks.len() >= MOST_DEPTH => Err("its XML is nested too deeply")?,
             Event::Start(start) => {
                 marks.push(held);
@@ -88,6 +91,15 @@ pub fn read(
             Event::Eof => Err("the file is cut short")?,
             _ => {}
         }
+    }
+}
+
+/// A declaration that can be read as ASCII is not in UTF-16, whatever it says.
+fn declared(bytes: &[u8]) -> Option<&'static Encoding> {
+    let head = String::from_utf8_lossy(&bytes[..bytes.len().min(HEAD_BYTES)]);
+    match quick_xml::Reader::from_str(head.trim_start()).read_event() {
+        Ok(Event::Decl(own)) => own.encoder().map(Encoding::output_encoding),
+        _ => None,
     }
 }
 

@@ -99,6 +99,11 @@ impl Form {
     };
     pub const TARIFFS: Self = Self { name: "tariffs", columns: &[PRICE], keys: &[&[PRICE]] };
 
+    /// Any attribute of a line may decide its price.
+    pub(super) fn may_read(self, heading: &str) -> bool {
+        matches!(self.columns, [] | [PRICE]) || self.columns.iter().any(|column| column.contains(&heading))
+    }
+
     pub fn of_shapes(name: &'static str) -> Self {
         Self { name, columns: &[], keys: &[&[SHAPE]] }
     }

@@ -1,6 +1,7 @@
 //! A number with a point for its decimal mark, or a comma.
 
-pub const CURRENCIES: [char; 4] = ['€', '$', '£', '¥'];
+use super::currency;
+
 /// These only ever stand between thousands.
 const SPACES: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
@@ -35,7 +36,7 @@ impl DecimalMark {
 
     /// As a program would write it, if it is a number with this mark.
     pub(crate) fn read(self, text: &str) -> Option<String> {
-        let text = text.trim_matches(CURRENCIES).trim();
+        let text = currency::split(text).0;
         let (whole, fraction) = text.split_once(self.letter()).map_or((text, None), |(a, b)| (a, Some(b)));
         let is_between = |letter| letter == self.other().letter() || SPACES.contains(&letter);
         let mut groups = whole.trim_start_matches('-').split(is_between);

@@ -4,6 +4,7 @@ use super::cells::Line;
 use super::columns::{Column, FROM, Form, NEVER, PRICE, SHAPE, SOURCE};
 use super::decimal_mark::DecimalMark;
 use super::renames::Renames;
+use crate::read::word::uncommented;
 
 /// No title is longer.
 pub const MOST_ROWS: usize = 100;
@@ -46,7 +47,11 @@ impl Candidate {
 
 impl Expected<'_> {
     fn candidate(self, place: usize, line: &Line) -> Option<Candidate> {
-        let at = |name: &str| line.cells.iter().position(|cell| cell.text.trim().to_lowercase() == name);
+        let first = uncommented(line.text(0)).to_lowercase();
+        let at = |name: &str| {
+            let plain = line.cells.iter().position(|cell| cell.text.trim().to_lowercase() == name);
+            plain.or((first == name).then_some(0))
+        };
         let find = |column: &Column| self.renames.all(column[0]).chain(column.iter().copied()).find_map(at);
         self.form.keys.iter().find_map(|columns| {
             Some(Candidate {
@@ -86,6 +91,10 @@ impl Expected<'_> {
             headings.kind == PRICE
                 && ((has_gap && is_plain) || lines[above].filled() > lines[place].cells.len())
         };
-        (0..place).find(|&above| headings.heads(&lines[above]) && !is_apart(above)).map(|above| &lines[above])
+        let is_comment =
+            |above: usize| [above, place].iter().all(|&own| lines[own].text(0).starts_with("# "));
+        let is_stray =
+            |&above: &usize| headings.heads(&lines[above]) && !is_apart(above) && !is_comment(above);
+        (0..place).find(is_stray).map(|above| &lines[above])
     }
 }

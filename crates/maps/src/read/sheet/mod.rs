@@ -2,6 +2,7 @@
 
 mod cells;
 pub mod columns;
+pub mod currency;
 pub mod decimal_mark;
 mod headings;
 mod hidden;

@@ -5,6 +5,7 @@ use super::headings::{self, Expected};
 use crate::ImportError;
 use crate::error::{first_few, quote};
 use crate::read::ledger::Account;
+use crate::read::word::uncommented;
 
 pub const CUT_SHORT: &str =
     "it has fewer cells than others and no line ending, so the file may be cut short; if not, end the line";
@@ -63,12 +64,12 @@ impl<'a> Sheet<'a> {
         Ok(())
     }
 
-    /// numpy writes the headings as a comment.
+    /// A site's `# of floors` is only passed on, and keeps its name.
     fn drop_comment_mark(&mut self) {
         let Expected { form, renames } = self.expected;
         let first = self.headings.first().filter(|own| !renames.names(own));
-        let Some(bare) = first.and_then(|own| own.strip_prefix('#')).map(str::trim) else { return };
-        let is_read = renames.names(bare) || form.columns.iter().any(|column| column.contains(&bare));
+        let Some(bare) = first.map(|own| uncommented(own)) else { return };
+        let is_read = renames.names(bare) || form.may_read(bare);
         if is_read && !self.headings.iter().any(|own| own == bare) {
             self.headings[0] = bare.into();
         }

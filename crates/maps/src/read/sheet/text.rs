@@ -6,9 +6,10 @@ use super::headings;
 use super::rows::Sheet;
 use crate::error::all_or_faults;
 use crate::parallel::in_order;
+use crate::read::encoding::{CTRL_Z, utf_16};
 use crate::{Budget, ImportError};
 use csv::ReaderBuilder;
-use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE, WINDOWS_1252};
+use encoding_rs::{Encoding, UTF_8, WINDOWS_1252};
 use rayon::prelude::*;
 
 const OLD_WORKBOOK: &[u8] = b"\xD0\xCF\x11\xE0";
@@ -32,7 +33,7 @@ pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), Impo
     if encoding == WINDOWS_1252 {
         sheet.account.note("is not Unicode, and was read as Windows-1252");
     }
-    let (delimiter, text) = delimiter(&text, sheet.expected);
+    let (delimiter, text) = delimiter(text.trim_end_matches(CTRL_Z), sheet.expected);
     sheet.has_commas = delimiter == b',';
     let mut reader = reader(text, delimiter);
     let mut number = 0;
@@ -112,13 +113,8 @@ fn open_quote(raw: &str, delimiter: u8) -> Option<usize> {
 }
 
 fn encoding(bytes: &[u8]) -> &'static Encoding {
-    match (Encoding::for_bom(bytes), bytes) {
-        (Some((marked, _)), _) => marked,
-        (_, [_, 0, ..]) => UTF_16LE,
-        (_, [0, _, ..]) => UTF_16BE,
-        _ if str::from_utf8(bytes).is_ok() => UTF_8,
-        _ => WINDOWS_1252,
-    }
+    let is_utf_8 = || Encoding::for_bom(bytes).is_some() || str::from_utf8(bytes).is_ok();
+    utf_16(bytes).unwrap_or_else(|| if is_utf_8() { UTF_8 } else { WINDOWS_1252 })
 }
 
 /// The one that Excel's first line names, or that gives the most headings, or else the commonest in the first line that has any. The rest of the text follows it.

@@ -21,6 +21,7 @@ use super::gis::{self, Crs, Dataset, Format, Purpose, Reader};
 use super::given::Given;
 use super::sheet::columns::{Column, Form, ID, LATITUDE, LONGITUDE, X, Y};
 use super::sheet::{Expected, Sheet, without_zero};
+use super::word::is_null;
 use crate::ImportError;
 
 /// What a file may leave unsaid.
@@ -78,6 +79,16 @@ impl<'a> Table<'a> {
         table.titles = sheet.titles;
         table.make_ids_whole();
         Ok(table)
+    }
+
+    /// For a column of numbers or flags. A program writes all its blanks alike, so beside an empty cell `NA` is something else.
+    pub fn empty_nulls(&mut self, column: Column) {
+        for place in self.places_of(column).to_vec() {
+            if self.rows.iter().all(|row| !row.text(place).is_empty()) {
+                let cells = self.rows.iter_mut().filter_map(|row| row.cells.get_mut(place));
+                cells.filter(|cell| is_null(cell.text.trim())).for_each(|cell| cell.text.clear());
+            }
+        }
     }
 
     /// As they were before pandas wrote them. Beside `1.1`, `1.0` is an id of its own.

@@ -6,7 +6,8 @@ use crate::ImportError;
 use crate::error::quote;
 use crate::parallel::in_order;
 use crate::read::sheet::columns::{Column, LATITUDE, LONGITUDE, REVENUE};
-use crate::read::sheet::decimal_mark::{CURRENCIES, DecimalMark};
+use crate::read::sheet::currency;
+use crate::read::sheet::decimal_mark::DecimalMark;
 use rayon::prelude::*;
 
 impl DecimalMark {
@@ -32,7 +33,7 @@ pub struct Numbers {
     /// Whether another file speaks against that.
     is_doubted: bool,
     /// The first that the column has.
-    currency: Option<char>,
+    currency: Option<String>,
 }
 
 impl Table<'_> {
@@ -56,7 +57,7 @@ impl Table<'_> {
             let cell = self.cell(row, column);
             DecimalMark::shown_by(&cell).is_none()
                 && cell.text.contains('.')
-                && cell.text.trim_matches(CURRENCIES).trim().ends_with('0')
+                && currency::split(cell.text).0.ends_with('0')
         };
         let is_sure = |&mark: &DecimalMark| {
             mark == DecimalMark::Point
@@ -77,10 +78,10 @@ impl Table<'_> {
         let signs = |row| {
             let cell = self.cell(row, column);
             let mark = DecimalMark::shown_by(&cell);
-            (currency(cell.text), mark.map(|mark| (mark, cell.text.contains(mark.other().letter()))))
+            (currency::split(cell.text).1, mark.map(|mark| (mark, cell.text.contains(mark.other().letter()))))
         };
         for (currency, mark) in in_order(&self.rows, signs) {
-            numbers.currency = numbers.currency.or(currency);
+            numbers.currency = numbers.currency.or_else(|| currency.map(str::to_owned));
             if let Some((mark, has_thousands)) = mark {
                 numbers.is_used[mark as usize] = true;
                 numbers.has_thousands[mark as usize] |= has_thousands;
@@ -100,15 +101,11 @@ impl Table<'_> {
     }
 }
 
-fn currency(text: &str) -> Option<char> {
-    text.chars().find(|letter| CURRENCIES.contains(letter))
-}
-
 impl Numbers {
     /// With a point for its decimal mark, and nothing between its thousands. `what` says what was expected.
     pub fn read(&self, cell: &Cell, what: &str) -> Result<String, ImportError> {
-        if let Some((own, first)) = currency(cell.text).zip(self.currency).filter(|(own, first)| own != first)
-        {
+        let currencies = currency::split(cell.text).1.zip(self.currency.as_deref());
+        if let Some((own, first)) = currencies.filter(|(own, first)| !currency::is_same(own, first)) {
             return Err(cell.fault(&format!("this is in {own}, and a row above is in {first}")));
         }
         match readings(cell) {
@@ -136,9 +133,9 @@ Some([point, comma]) => match self.named.or(self.shown(cell.text)).or(self.given
 
     /// By the rest of its file.
     fn suggested(&self, text: &str) -> Option<DecimalMark> {
-        // Most who count in euros put points between their thousands.
+        let may_group = currency::split(text).1.is_some_and(currency::may_group_by_points);
         let fits = |&own: &DecimalMark| {
-            !(self.is_used[own.other() as usize] || own == DecimalMark::Point && text.contains('€'))
+            !(self.is_used[own.other() as usize] || own == DecimalMark::Point && may_group)
         };
         self.usual.filter(|&own| own == separator(text)).filter(fits)
     }

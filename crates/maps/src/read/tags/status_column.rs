@@ -45,21 +45,33 @@ fn is_date(text: &str) -> bool {
     text.matches(|letter: char| letter.is_ascii_digit()).count() >= DIGITS_OF_A_YEAR
 }
 
+fn is_label(name: &str) -> bool {
+    NAME.contains(&name) || REMARKS.contains(&name)
+}
+
+fn has_kinds(column: &Column) -> bool {
+    (2..=FEW_VALUES).contains(&column.values.len())
+        && !column.values.keys().any(|text| text.contains(char::is_numeric))
+}
+
 /// A column that sorts the cables into a few kinds by words, in a file with letters that English lacks, and no heading that is known.
 pub fn in_an_unknown_language(
     columns: &IndexMap<String, Column>,
     has_use: impl Fn(&str) -> bool,
 ) -> Option<&String> {
-    let is_known =
-        |name: &str| Heading::of(name) != Heading::Other || NAME.contains(&name) || REMARKS.contains(&name);
-    let unread = || columns.iter().filter(|(name, _)| !has_use(name) && !ID.contains(&name.as_str()));
-    let mut letters =
-        unread().flat_map(|(name, own)| own.values.keys().chain([name])).flat_map(|text| text.chars());
-    let is_foreign = letters.any(|letter| letter.is_alphabetic() && !letter.is_ascii());
-    let is_word = |text: &String| !text.contains(char::is_numeric);
-    let has_kinds =
-        |own: &Column| (2..=FEW_VALUES).contains(&own.values.len()) && own.values.keys().all(is_word);
-    (is_foreign && !columns.keys().any(|name| is_known(name))).then_some(())?;
+    let unread = || {
+        columns.iter().filter(|(name, _)| !has_use(name) && !ID.contains(&name.as_str()) && !is_label(name))
+    };
+    // A KML has these in any language. Beside them, it takes a value that is no proper name to show one.
+    let has_labels = columns.keys().any(|name| is_label(name));
+    let values = unread().flat_map(|(_, own)| own.values.keys().filter(|_| !has_labels || has_kinds(own)));
+    let values = values.filter(|text| !has_labels || !text.contains(char::is_uppercase));
+    let headings = unread().map(|(name, _)| name).filter(|_| !has_labels);
+    let is_foreign = values
+        .chain(headings)
+        .flat_map(|text| text.chars())
+        .any(|own| own.is_alphabetic() && !own.is_ascii());
+    (is_foreign && columns.values().all(|own| own.heading == Heading::Other)).then_some(())?;
     unread().find(|(name, own)| has_kinds(own) && !OTHER_KINDS.contains(&name.as_str())).map(|(name, _)| name)
 }
 

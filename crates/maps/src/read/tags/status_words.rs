@@ -7,8 +7,8 @@ use crate::read::table::yes_or_no;
 use crate::read::word::{bare, is_blank};
 
 /// By their first ten letters, which is all that a Shapefile keeps.
-const COLUMNS: &str = "status lifecycle lifecycle_ life_cycle lifecycles build_stat buildstatu const_stat \
-    op_status oper_statu cable_stat duct_statu span_statu asset_stat route_stat road_statu statut";
+const COLUMNS: &str = "lifecycle lifecycle_ life_cycle lifecycles build_stat buildstatu const_stat \
+    oper_statu cable_stat duct_statu span_statu asset_stat route_stat road_statu statut";
 /// Words of headings that may be about anything else, such as a federal state.
 const VAGUE_COLUMNS: &str = "stat state stage phase zustand etat estado stato";
 const CABLE_KEYS: &str = "communication communicat telecom power man_made cable";
@@ -32,8 +32,8 @@ const PLAINLY_BUILT: &str = "built asbuilt existing installed constructed inserv
 const BUILT: &str = "operating inactive active inuse live complete completed ready readyforservice rfs";
 /// Only built cable is so, but a column that has one may be about its use, its owner, its condition, or Oklahoma.
 const OF_USE: &str = "lit dark spare leased rented owned ok";
-/// Further columns of yes and no, some as a Shapefile cuts them.
-const BUILT_FLAGS: &str = "active complete completed operationa constructe";
+/// Further columns of yes and no.
+const BUILT_FLAGS: &str = "active complete completed";
 /// The longest status has so many.
 const MOST_WORDS: usize = 3;
 
@@ -63,6 +63,11 @@ pub enum Heading {
 
 fn has(list: &str, word: &str) -> bool {
     list.split(' ').any(|own| own == word)
+}
+
+/// Of a heading, which a Shapefile may have cut.
+fn has_cut(list: &str, word: &str) -> bool {
+    list.split(' ').any(|own| own == word || own.get(..10) == Some(word))
 }
 
 /// Without a year beside it.
@@ -135,7 +140,7 @@ impl Heading {
         let (state, key) = name.split_once(':').map_or((name, None), |(state, key)| (state, Some(key)));
         let (name, word) = (name.replace(' ', "_"), bare(state));
         let word = word.strip_prefix("is").unwrap_or(&word);
-        if key.is_none() && (has(PLAINLY_BUILT, word) || has(BUILT_FLAGS, word)) {
+        if key.is_none() && (has_cut(PLAINLY_BUILT, word) || has(BUILT_FLAGS, word)) {
             Self::Flag { means_built: true, is_prefix: false }
         } else if Word::alone(word) > Word::Unknown && key.is_none_or(|key| has(CABLE_KEYS, key)) {
             Self::Flag { means_built: false, is_prefix: key.is_some() }
