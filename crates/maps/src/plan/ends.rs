@@ -60,11 +60,14 @@ impl Ends {
                 .filter_map(|vertex| feed.node_at(vertex))
                 .for_each(|node| is_on_trunk[node] = true);
         }
-        // Two new drops may meet on a road that has since been banned.
+        // A new drop may meet another, or a built one, on a road that has since been banned.
         let mut is_foot = vec![false; nodes.len()];
-        let drops =
-            feed.laid.iter().filter(|laid| atlas.stretch(laid.edge).is_some_and(|own| own.1 == Role::Drop));
-        for foot in drops.filter_map(|laid| feed.node_at(laid.ends[1])) {
+        let of = |role| {
+            feed.laid.iter().filter(move |laid| atlas.stretch(laid.edge).is_some_and(|own| own.1 == role))
+        };
+        let built = of(Role::ExistingDrop).flat_map(|laid| laid.ends);
+        built.filter_map(|end| feed.node_at(end)).for_each(|node| is_foot[node] = true);
+        for foot in of(Role::Drop).filter_map(|laid| feed.node_at(laid.ends[1])) {
             is_on_trunk[foot] |= std::mem::replace(&mut is_foot[foot], true) && stop[first[foot]].is_none();
         }
         let nearest = nearest.into_iter().map(|found| found.map(|(_, stop)| stop)).collect();

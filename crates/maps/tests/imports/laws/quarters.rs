@@ -1,6 +1,6 @@
 //! A plan that is given back as existing cable digs nothing, pays no fee again, and pays the same rent.
 
-use super::village::{cables, number, site, street, villages};
+use super::village::{cables, number, place, site, street, villages};
 use crate::town::{Solved, Town, area, dataset, layer, line, point};
 use gridwise_maps::gis::Dataset;
 use gridwise_maps::{Budget, Import, Rules};
@@ -269,4 +269,16 @@ fn a_customer_that_becomes_an_exchange_pays_for_no_neighbour() {
     let existing = Some(street(FEES, [site("a", [100.0, 20.0])]).plan().geopackage);
     let sites = [point([100.0, 20.0], json!({"id": "a", "source": 1})), site("b", [100.0, 20.0])];
     assert_eq!(Town { existing, ..street(FEES, sites) }.plan().billed("connection", "cost"), 500.0);
+}
+
+#[test]
+fn an_exchanges_drop_stays_its_own_where_it_meets_a_built_one_on_a_banned_road() {
+    let plan = Town {
+        roads: layer([line(&[[100.0, 0.0], [200.0, 0.0]], json!({}))]),
+        existing: Some(layer([line(&[[100.0, 0.0], [80.0, 40.0]], json!({"class": "drop"}))])),
+        ..street(FEES, [site("b", [80.0, 40.0])])
+    }
+    .plan()
+    .what_if(json!({"ban": [place([150.0, 0.0])]}));
+    assert_eq!(["new", "existing"].map(|status| &plan.those("status", status)[0]["site"]), ["x", "b"]);
 }
