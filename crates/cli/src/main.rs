@@ -48,6 +48,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    peer::fit_heaps_to_addresses();
     peer::serve_if_child();
     let exit = run().unwrap_or_else(|error| {
         // A reader such as `head` has seen enough.

@@ -33,14 +33,22 @@ impl Allocator {
         Self::use_huge_pages();
         // One thread's work still passes from one of the system's threads to another, and each would have a heap of its own.
         if threads == 1 {
+            limit_heaps(1);
             #[cfg(all(target_os = "linux", target_env = "gnu"))]
             #[expect(unsafe_code, reason = "these take no pointer, and lock the allocator")]
             unsafe {
-                libc::mallopt(libc::M_ARENA_MAX, 1);
                 libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
                 libc::mallopt(libc::M_TRIM_THRESHOLD, 256 << 20);
             }
         }
+    }
+}
+
+pub(crate) fn limit_heaps(_most: u64) {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code, reason = "it takes no pointer, and locks the allocator")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, _most.try_into().unwrap_or(i32::MAX));
     }
 }
 

@@ -8,6 +8,22 @@ pub const MIB: u64 = 1 << 20;
 pub const LEAST_BUDGET: u64 = 64 * MIB;
 /// Beside those of its `--threads`: for lingering workers, the protocol, loads, requests and certificates.
 const STACKS_OF_A_PEER: usize = 10;
+/// Of a limit on addresses, for those that the allocator's heaps have reserved and do not use.
+const HEAPS_FRACTION: u64 = 16;
+/// What the GNU allocator reserves to make a heap, after the first.
+const HEAP_BYTES: u64 = 128 * MIB;
+
+/// Left alone, the GNU allocator gives each thread a heap, and those can take all of a limit on addresses.
+/// To be called before any thread is started.
+pub fn fit_heaps_to_addresses() {
+    if let Some(limit) = getrlimit(Resource::As).current {
+        crate::allocator::limit_heaps(1 + limit / HEAPS_FRACTION / HEAP_BYTES);
+    }
+}
+
+fn beside_heaps(addresses: u64) -> u64 {
+    addresses - addresses / HEAPS_FRACTION / HEAP_BYTES * HEAP_BYTES
+}
 
 /// The memory and the threads of a peer that was `given` so much, or nothing. A limit of the process's own counts stacks that
 /// are never touched, and to pass it is to abort, so no setting goes beyond it.
@@ -37,7 +53,12 @@ pub fn available() -> u64 {
 }
 
 pub(crate) fn of_process() -> Option<u64> {
-    [Resource::As, Resource::Data].into_iter().filter_map(|limit| getrlimit(limit).current).min()
+    getrlimit(Resource::As)
+        .current
+        .map(beside_heaps)
+        .into_iter()
+        .chain(getrlimit(Resource::Data).current)
+        .min()
 }
 
 /// The less of the machine's and the cgroup's.

@@ -143,6 +143,7 @@ impl Host {
                 _ = samples.tick(), if self.trace.is_some() => self.sample(),
             }
             self.touch.send_if_modified(|touch| touch.renew(self.peer.is_in_touch()));
+            self.library.memory().allow_for_a_fleet(self.peer.is_one_thread_of_a_fleet());
             self.carry_out();
             self.chronicle.look(&self.peer, self.booted.elapsed());
         }

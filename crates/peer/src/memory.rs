@@ -9,7 +9,7 @@ use crate::lodgers::Lodgers;
 use api::ErrorKind;
 use protocol::{Event, Mib};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::mpsc;
 
@@ -23,11 +23,14 @@ pub(crate) const SMALL_STEP: u64 = MIB;
 
 /// Of the limit. A user's requests may hold more, but give that up to whoever finds no room.
 const SHARE_FRACTION: u64 = 8;
+/// Of the budget. See [`Memory::allow_for_a_fleet`].
+const FLEET_FRACTION: u64 = 16;
 
 pub struct Memory {
     budget: u64,
     /// Three quarters of the budget. The rest is for what workers take while they stop.
     limit: u64,
+    allows_for_a_fleet: AtomicBool,
     /// All the [`Room`] that is out. What has been used of it is counted twice, which errs on the safe side.
     promised: AtomicU64,
     rooms: AtomicU64,
@@ -65,12 +68,23 @@ impl Memory {
         if budget >= HUGE_PAGES_LEAST_BUDGET {
             crate::allocator::ask_for_huge_pages();
         }
-        let (promised, rooms, steps, lodgers) = Default::default();
-        Arc::new(Self { budget, limit: budget / 4 * 3, promised, rooms, steps, lodgers })
+        let (allows_for_a_fleet, promised, rooms, steps, lodgers) = Default::default();
+        Arc::new(Self { budget, limit: budget / 4 * 3, allows_for_a_fleet, promised, rooms, steps, lodgers })
     }
 
     pub fn limit(&self) -> u64 {
         self.limit
+    }
+
+    /// A job takes more in a fleet than on a lone peer: there are other peers' drafts, and the blocks of tasks. That must
+    /// not tip it over the limit, so it comes out of the last quarter, of which one thread needs little to stop in.
+    pub fn allow_for_a_fleet(&self, is_one_thread_of_a_fleet: bool) {
+        self.allows_for_a_fleet.store(is_one_thread_of_a_fleet, Ordering::Relaxed);
+    }
+
+    fn limit_now(&self) -> u64 {
+        self.limit
+            + u64::from(self.allows_for_a_fleet.load(Ordering::Relaxed)) * (self.budget / FLEET_FRACTION)
     }
 
     /// One user's.
@@ -179,7 +193,7 @@ impl Memory {
     /// The largest [`Room`] that could be taken now.
     pub fn spare(&self) -> u64 {
         return_freed_memory();
-        self.limit.saturating_sub(self.held() + self.promised() + self.steps())
+        self.limit_now().saturating_sub(self.held() + self.promised() + self.steps())
     }
 
     pub fn can_spare(&self, bytes: u64) -> bool {
@@ -187,7 +201,7 @@ impl Memory {
     }
 
     fn spare_beside(&self, bytes: u64) -> Option<u64> {
-        let limit = self.limit.checked_sub(bytes)?;
+        let limit = self.limit_now().checked_sub(bytes)?;
         let spare = || limit.checked_sub(self.held());
         spare().or_else(|| {
             return_freed_memory();
@@ -317,6 +331,16 @@ mod tests {
         assert_eq!(requests_at_a_refusal(&memory), 0);
         drop(step);
         assert!(memory.take(memory.limit() / 2).is_ok());
+    }
+
+    #[test]
+    fn one_thread_of_a_fleet_has_room_for_its_job_beside_what_the_fleet_adds_and_no_more() {
+        let memory = Memory::new(100 << 40);
+        let fits = |percent: u64| memory.room_for_step(percent << 40, &mpsc::channel(1).0).is_some();
+        for is_in_a_fleet in [false, true, false] {
+            memory.allow_for_a_fleet(is_in_a_fleet);
+            assert_eq!([74, 81, 82].map(fits), [true, is_in_a_fleet, false]);
+        }
     }
 
     #[test]

@@ -141,9 +141,10 @@ fn three_peers_prove_what_one_of_their_size_proves_alone() {
         !proves(fleet)
     };
     let least = 64 + Vec::from_iter(64..256).partition_point(fails_alone) as u64;
-    known::may_fail("three-peers-fail-a-job-that-one-proves", "three do not", || {
-        assert!(proves(fleet_of([least; 3])), "one peer of {least}M proves it, and three do not");
-    });
+    assert!(proves(fleet_of([least; 3])), "one peer of {least}M proves it, and three do not");
+    // This grid has no drafts. Those of a map, and the luck of its seeds, take about so much.
+    let less = least - least / 32;
+    assert!(proves(fleet_of([less; 3])), "three peers of {less}M have nothing to spare for a fleet");
 }
 
 #[test]
@@ -154,7 +155,5 @@ fn a_peer_of_many_threads_under_a_limit_on_addresses_proves_a_job_that_fits() {
     limit(&fleet, 0, Resource::Core, 0);
     fleet.desk.write("job.stp", grid(200));
     let ran = fleet.ask_at(&fleet.api(0), "submit job.stp --wait --time-limit 20 --patience 10");
-    known::may_fail("a-limit-on-addresses-fails-jobs-that-fit", "it is not proved", || {
-        assert!(ran.stdout.contains("optimal"), "it is not proved: {}", ran.stderr);
-    });
+    assert!(ran.stdout.contains("optimal"), "it is not proved: {}", ran.stderr);
 }

@@ -37,6 +37,11 @@ impl Peer {
             && self.out.stats.busy == 0
     }
 
+    /// Whether jobs run, it has or is down to one thread for them, and it knows of other peers.
+    pub fn is_one_thread_of_a_fleet(&self) -> bool {
+        self.out.threads() == 1 && self.overlay.roster.len() > 1 && self.jobs.running().next().is_some()
+    }
+
     /// How each running job stood at the last event or tick.
     pub fn samples(&self, except: &[JobId]) -> Vec<(JobId, JobSample)> {
         let wanted = self.jobs.running().filter(|job| !except.contains(&job.id));
