@@ -16,9 +16,25 @@ A piece that is made from a draft keeps its edges' numbers, so nothing is rename
 A hash seals it to the graph, the settings and the release, and it is taken only with a tree as good as its own (`schedule/paused.rs`). Anything else is ignored, such as a root with any one bit flipped, so no format changed.
 
 **When.** A draft used to wait for 400 units of work a byte, with no limit. A process that died sooner left nothing, however often it was tried.
-Now each presolve saves after about a second's work, and the pause doubles up to the old one, or to 20 s of work at most.
+Now each presolve saves after about a second's work, and the pause doubles up to the old one, or to 20 s of work at most. One that takes a root over also saves after its first turn.
+A pass of an endgame pauses once it has added a third to the work of its process, so a long life's threads seldom wait for that.
 
 **What it costs.** A draft of `leipzig-drops` has 11 to 15 MB, and one of the mesh in the bug's page 9 to 12 MB, where it had 2.
 
-**What is not saved.** One run of gradient steps, one pass of an endgame, the search for trees after one round, one reduction, a dynamic program, a short search below the root, and the checker's replay of probing.
+**What is not saved.** One run of gradient steps, one split in an endgame, the search for trees after one round or pass, one reduction, a dynamic program, a short search below the root, and the checker's replay of probing.
 A life must outlast reading the file and the draft, one of those, and the write. [That is open](bugs/one-long-step-begins-again.md).
+
+## What the tests catch
+
+Each flaw was planted by itself.
+
+| Flaw | Fails |
+|---|---|
+| No root is taken over | Both `..._root_ends_though_its_presolve_dies_after_every_turn`, and `a_root_that_is_taken_over_halfway_...`, with 27% more work |
+| The seal is ignored, or a dearer tree will do | `a_root_that_is_damaged_or_anothers_is_ignored` |
+| The checker takes another graph's root, or a lower target's | `the_checker_takes_its_own_word_only_...` |
+| A resumed endgame does not pay its searches | Neither test of a saved endgame, until `an_endgame_that_is_saved_after_each_pass_...` was made to compare the gaps |
+| A paused visit begins again | `an_endgame_that_dies_at_every_pause_...` |
+| A paused visit's rows lose their names | `equal_rows_of_a_place_keep_their_own_names` |
+| A bound is shown before it is saved | `a_crash_takes_back_no_tree_or_bound_that_was_shown`. That `solve` saves a draft at once has no test of its own |
+| A presolve never lends its machine, or always | `a_shared_presolve_gets_its_users_half_...`, or `a_batch_of_presolves_keeps_its_users_half_...` |

@@ -4,12 +4,21 @@ Class 2. Open. It is what is left of [deaths that kept a map from ending](deaths
 
 **Seen.** By replaying that bug with shorter lives. Aachen with a reach of 100 m takes 12 s on one thread. Killed every 3 s, it stood at a gap of 0.06% after 40 lives. With 4 s it ends in eight.
 
-**Cause.** A draft is made only [between steps](../paused-roots.md). There one pass of the endgame, with its search for trees, takes 2.3 s, and reading the file and the draft takes most of the rest.
-On one thread, a turn of Utrecht with a reach of 50 m took about half a minute. Probing is one step too. Its windows' outputs are saved, but a checkpoint is written and sent whole, so it holds only the first 8 MiB of them.
+**Cause.** A draft is made only [between steps](../paused-roots.md), and a life must outlast reading the file and the draft, one step, and the write.
 
-**Tried.** A draft is now [saved as soon as it is made](a-crash-takes-back-a-shown-bound.md), so a life need no longer last until the next tick of the clock.
-A limit of 0.4 s of work on each visit to a place was built too. Its one trial, on overloaded cores, never reached the endgame. It was not kept: a short visit counts as an idle one, and a few of those end the endgame.
+**Fix, in part.** The steps are shorter.
+- A pass of an endgame pauses between any two splits or leaves, and before its search for trees. A draft holds its finished places, the leaves of the others, and the rivals that wait to be searched (`endgame/pass.rs`).
+- A presolve that takes a root over makes a draft after its first turn. Without that, a short step was lost in every life with the long one that followed it.
+- A checkpoint holds all the outputs that a peer keeps, which is 31 MiB, where it held 8.
 
-**Not tried.** To save a pass's finished places and the open leaves of the others, exactly. To store outputs as records of their own.
+**What is left.** One split with the LPs of both its sides, one search for trees, one run of gradient steps, and the outputs beyond 31 MiB between two drafts.
+A test build on a busy machine, killed after every 3.6 s of processor time, proved Aachen in its 21st life. With 3 s it came through several passes in 36 lives, and then stood at a gap of 0.06%.
 
-**Test.** Two expected failures: `a_pass_of_an_endgame_pauses_when_a_save_is_due` in steiner, and `a_checkpoint_holds_all_the_outputs_that_are_kept` in protocol.
+**Tried.** A limit of 0.4 s of work on each visit to a place. It was not kept: a short visit counts as an idle one, and a few of those end the endgame.
+
+**Not tried.** To save the sides of a split between their rounds. To store outputs as records of their own.
+
+**Test.** steiner: `a_pass_of_an_endgame_pauses_when_a_save_is_due`, `an_endgame_that_dies_at_every_pause_closes_as_many_roots_with_little_more_work`, `a_root_that_is_taken_over_is_saved_after_its_first_turn`.
+protocol: `a_checkpoint_holds_all_the_outputs_that_are_kept_and_fits_a_message`. The expected failure is `all_outputs_since_a_draft_are_saved`.
+
+**Cost.** A draft within one of Aachen's passes is up to 1 MB larger, each takeover makes one more, and a checkpoint may be 23 MiB larger. At a pause a pass's threads wait for the longest step. That was not timed.

@@ -79,10 +79,8 @@ pub const SWEEP: usize = 32;
 
 /// Every peer holds each in memory. Forgotten jobs do not count.
 pub const MOST_JOBS: usize = 100_000;
-/// A peer keeps this many bytes of a job's outputs for the next planner.
-pub const MOST_KEPT_OUTPUTS: usize = 32 << 20;
-/// A checkpoint holds this many of them. It is written whole every few beats.
-pub const MOST_SAVED_OUTPUTS: usize = 8 << 20;
+/// A peer keeps and saves this many bytes of a job's outputs for the next planner. A stopped job's travel in one message.
+pub const MOST_KEPT_OUTPUTS: usize = MAX_MESSAGE_BYTES - (1 << 20);
 /// Outputs that are kept for later jobs take this fraction of a share of the cache, too little to cause a shortage.
 pub const REUSABLE_FRACTION: u64 = 8;
 /// But no more than this, which is those of a few dozen cities.

@@ -3,7 +3,7 @@
 //! It asks for them in the order in which they were first needed, so the oldest are kept. Losing one costs its task's time.
 
 use crate::base::snapshot::NamedOutput;
-use crate::base::tuning::{MOST_KEPT_OUTPUTS, MOST_SAVED_OUTPUTS};
+use crate::base::tuning::MOST_KEPT_OUTPUTS;
 use search::tasks::{Name, Output};
 use std::collections::BTreeMap;
 
@@ -26,7 +26,7 @@ impl Outputs {
             self.places.insert(task, self.held.len());
             self.held.push((task, output, planner));
         }
-        is_kept && self.bytes <= MOST_SAVED_OUTPUTS
+        is_kept
     }
 
     pub fn get(&self, task: Name) -> Option<&Output> {
@@ -56,12 +56,7 @@ impl Outputs {
     }
 
     pub(super) fn to_save(&self) -> Vec<NamedOutput> {
-        let mut bytes = 0;
-        let fits = |(_, output, _): &&(_, Output, _)| {
-            bytes += weight(output);
-            bytes <= MOST_SAVED_OUTPUTS
-        };
-        self.held.iter().take_while(fits).map(named).collect()
+        self.held.iter().map(named).collect()
     }
 }
 
@@ -74,10 +69,22 @@ fn named((task, output, _): &(Name, Output, Option<u32>)) -> NamedOutput {
 }
 
 #[test]
-fn a_checkpoint_holds_all_the_outputs_that_are_kept() {
+fn a_checkpoint_holds_all_the_outputs_that_are_kept_and_fits_a_message() {
+    let mut outputs = Outputs::default();
+    for kind in 0..40 {
+        let task = search::tasks::Task::new(&kind.to_string(), Vec::new()).name();
+        let is_news = outputs.add(task, vec![0; 1 << 20].into(), None);
+        assert_eq!((is_news, outputs.get(task).is_some()), (kind < 30, kind < 30));
+    }
+    assert_eq!(outputs.to_save().len(), 30);
+    assert!(postcard::to_stdvec(&outputs.to_save()).unwrap().len() < crate::base::tuning::MAX_MESSAGE_BYTES);
+}
+
+#[test]
+fn all_outputs_since_a_draft_are_saved() {
     let mut outputs = Outputs::default();
     for kind in ["a", "b", "c"] {
-        outputs.add(search::tasks::Task::new(kind, Vec::new()).name(), vec![0; 3 << 20].into(), None);
+        outputs.add(search::tasks::Task::new(kind, Vec::new()).name(), vec![0; 11 << 20].into(), None);
     }
     known::fails("one-long-step-begins-again", "unsaved", || {
         assert_eq!(outputs.to_save().len(), 3, "unsaved")

@@ -76,7 +76,12 @@ impl<'a> Effort<'a> {
 
     /// Runs a task that would lose its work if it were cut short. Only an interruption does that.
     pub fn to_the_end<T>(&mut self, task: impl FnOnce(&mut Self) -> T) -> T {
-        let limit = std::mem::replace(&mut self.limit, u64::MAX);
+        self.within(u64::MAX, task)
+    }
+
+    /// Runs a task with so much `work` left, whatever is left of this.
+    pub(crate) fn within<T>(&mut self, work: u64, task: impl FnOnce(&mut Self) -> T) -> T {
+        let limit = std::mem::replace(&mut self.limit, self.spent.saturating_add(work));
         let result = task(self);
         self.limit = limit;
         result

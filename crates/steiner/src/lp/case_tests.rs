@@ -152,6 +152,7 @@ fn an_endgame_that_is_saved_after_each_pass_keeps_its_gap_and_its_proof() {
             let paused: Paused = postcard::from_bytes(&bytes).unwrap();
             let (again, resumed) = paused.resume(Digraph::new(&graph, 0), true, effort);
             let resumed = resumed.unwrap();
+            assert_eq!(resumed.measured_gap(), endgame.measured_gap(), "seed {seed}");
             let [before, after] =
                 [(&relaxation, &endgame), (&again, &resumed)].map(|(relaxation, endgame)| {
                     let notes = Notes::new(true);
@@ -183,7 +184,43 @@ fn a_pass_of_an_endgame_pauses_when_a_save_is_due() {
         (0..3).map(first_pass).sum::<u64>()
     };
     let (least, whole) = (work(1), work(u64::MAX));
-    known::fails("one-long-step-begins-again", "is one step", || {
-        assert!(2 * least < whole, "a pass is one step")
-    });
+    assert!(2 * least < whole, "a pass is one step");
+}
+
+#[test]
+fn an_endgame_that_dies_at_every_pause_closes_as_many_roots_with_little_more_work() {
+    // The roots that the checker sees closed, the passes, the lives and all their work.
+    let play = |budget| {
+        let (mut closed, mut passes, mut lives, mut work) = (0, 0, 0, 0);
+        for seed in 0..8 {
+            let ((graph, tree), effort) =
+                (hard_places(seed), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
+            let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
+            relaxation.allows_zero_half = seed % 2 == 1;
+            (0..12).for_each(|_| relaxation.improve(effort));
+            let (mut endgame, dearest) = (Endgame::new(&relaxation), tree.cost - 1);
+            endgame.aim_at(&graph, &tree);
+            while endgame.is_in_a_pass() || !endgame.is_over(dearest) {
+                let life = &mut Effort::new(budget, &|| false).on_threads(1);
+                endgame.pass(dearest, life);
+                (passes, lives, work) =
+                    (passes + u32::from(!endgame.is_in_a_pass()), lives + 1, work + life.spent());
+                assert!(lives < 2000, "seed {seed} stands still");
+                let bytes = postcard::to_stdvec(&Paused::new(&relaxation, Some(&endgame))).unwrap();
+                let paused: Paused = postcard::from_bytes(&bytes).unwrap();
+                let (again, resumed) = paused.resume(Digraph::new(&graph, 0), true, effort);
+                assert_eq!(resumed.as_ref().unwrap().rivals.is_some(), endgame.rivals.is_some());
+                (relaxation, endgame) = (again, resumed.unwrap());
+            }
+            let notes = Notes::new(true);
+            let is_closed = endgame.evaluate(&graph, &mut relaxation, dearest, &notes, effort).is_none();
+            assert_eq!(is_closed, bound_of_notes(&graph, &notes, tree.cost) == tree.cost, "seed {seed}");
+            closed += u32::from(is_closed);
+        }
+        (closed, passes, lives, work)
+    };
+    let (calm, mortal) = (play(u64::MAX), play(1));
+    let ((closed, _, _, work), (still_closed, passes, lives, all_work)) = (calm, mortal);
+    assert!(closed > 0 && still_closed >= closed, "{mortal:?} against {calm:?}");
+    assert!(lives > 3 * passes && 2 * all_work < 3 * work, "{mortal:?} against {calm:?}");
 }

@@ -60,6 +60,8 @@ pub(crate) struct Presolver {
     unsaved: u64,
     /// All that it has done itself.
     work: u64,
+    /// It began from another's saved root, and has yet to make a draft.
+    has_just_taken_over: bool,
     /// Of its latest slice.
     threads: usize,
     has_helpers: bool,
@@ -83,6 +85,7 @@ impl Presolver {
             undrafted: 0,
             unsaved: 0,
             work: 0,
+            has_just_taken_over: false,
             threads: 1,
             has_helpers: false,
         }
@@ -187,6 +190,10 @@ impl Presolver {
     fn saving_work(&self, threads: usize) -> u64 {
         let haste = if self.has_helpers { FLEET_SAVING_HASTE } else { 1 };
         let [first, usual, most] = WORK_BETWEEN_SAVES.map(|work| (work * (threads as f64).sqrt()) as u64);
+        // Or a short step would be lost again and again with a long one that follows it.
+        if self.has_just_taken_over && self.work < first {
+            return 1;
+        }
         let for_bytes = self.work_for(self.last_draft.1) / haste;
         self.source.slice.unwrap_or(for_bytes.clamp(usual, most).min(first.max(self.work - self.unsaved)))
     }
@@ -250,7 +257,7 @@ impl Presolver {
                 }
                 let draft = self.blueprint(subproblems)?.encode()?;
                 self.last_draft = (subproblems.iter().map(Subproblem::open_edges).sum(), draft.len() as u64);
-                (self.undrafted, self.unsaved) = (0, 0);
+                (self.undrafted, self.unsaved, self.has_just_taken_over) = (0, 0, false);
                 tracing::trace!(edges = self.last_draft.0, bytes = draft.len(), "draft");
                 return Ok(Slice::Draft(draft));
             } else if has_worked && context.wants_pause() {
@@ -362,6 +369,7 @@ impl search::Presolver for Presolver {
         let open_edges = |part: &PartBlueprint| if part.is_handed_over { 0 } else { part.edges.len() };
         self.last_draft = (parts.iter().map(open_edges).sum(), draft.len() as u64);
         self.root_bytes = parts.iter().map(|part| saved_root(&part.forecasts).len() as u64).sum();
+        self.has_just_taken_over |= self.work == 0 && self.root_bytes > 0;
         let current = self.subproblems.as_ref().map(Vec::len);
         let mut subproblems = self.subproblems.take().unwrap_or_default();
         subproblems.append(&mut self.finished);

@@ -89,6 +89,22 @@ fn a_stepped_root_ends_though_its_presolve_dies_after_every_turn() {
     assert_ends_though_it_dies(false);
 }
 
+#[test]
+fn a_root_that_is_taken_over_is_saved_after_its_first_turn() {
+    let (instance, fleet) = (|| map(0, false, Assurance::Verify), &mut Fleet::default());
+    let mut first = super::Presolver::new(instance().with_slice(1).source(), 0);
+    let mut next_draft = || {
+        let Ok(Slice::Draft(draft)) = first.run(1, fleet) else { panic!("it has ended") };
+        first.follow(&draft).unwrap();
+        (first.root_bytes > 0).then_some(draft)
+    };
+    let with_a_root = (0..1000).find_map(|_| next_draft()).unwrap();
+    let mut second = super::Presolver::new(instance().source(), 1);
+    second.follow(&with_a_root).unwrap();
+    assert!(matches!(second.run(1, fleet), Ok(Slice::Draft(_))), "it saves nothing");
+    assert!(second.work < crate::tuning::SLICE_WORK, "only after {}", second.work);
+}
+
 /// Promise 5. Work that is only done again brings the end no nearer, so this counts all the work until the end.
 #[test]
 fn a_root_that_is_taken_over_halfway_keeps_nine_tenths_of_its_pace() {

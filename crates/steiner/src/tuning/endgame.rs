@@ -29,6 +29,10 @@ pub(crate) const MOAT_LEVELS: usize = 200;
 pub(crate) const MOAT_MOST_ARCS: usize = 20_000;
 /// A gap of more than this share of the cost is mostly for want of cuts or of a tree. It is split only after an idle pass.
 pub(crate) const ENDGAME_WIDE_GAP: f64 = 0.004;
+/// A pass pauses for a save once it has added one part in so many to the work that this process has put into the root,
+/// or after this work for each thread. So a short life leaves something, and a long one seldom makes its threads wait.
+pub(crate) const ENDGAME_PAUSE_FRACTION: u64 = 3;
+pub(crate) const ENDGAME_MOST_UNPAUSED_WORK: u64 = 2_000_000_000;
 /// A pass earns the search for a better tree so many times what a round of the same work would.
 pub(crate) const ENDGAME_TREE_FACTOR: u64 = 2;
 /// It begins with the places whose gap, for each arc in dispute and so many more, is within this factor of the best.

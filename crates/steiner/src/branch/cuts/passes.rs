@@ -4,7 +4,7 @@ use super::incumbent::Incumbent;
 use super::rounding::Rounding;
 use crate::effort::Effort;
 use crate::graph::Graph;
-use crate::lp::{Endgame, Rivals};
+use crate::lp::Endgame;
 use crate::tuning::{ENDGAME_AWAITED_GAIN, ENDGAME_TREE_FACTOR};
 use search::Cost;
 
@@ -12,38 +12,53 @@ pub(super) struct Passes {
     pub endgame: Endgame,
     /// Whether the tree still gains so much that a pass would be wasted on the old one.
     awaits_trees: bool,
-    /// Otherwise the last pass's rivals are searched beside the next, with the work that it has earned.
-    pending: Option<(Rivals, u64)>,
+    /// Whether the last pass's rivals are searched before the next. Otherwise they are searched beside it.
+    settles_first: bool,
+    /// When the pass that is under way began.
+    cutoff: Option<Cost>,
 }
 
 impl Passes {
     pub fn new(endgame: Endgame) -> Self {
-        Self { endgame, awaits_trees: true, pending: None }
+        Self { settles_first: endgame.rivals.is_some(), endgame, awaits_trees: true, cutoff: None }
     }
 
-    pub fn next(
+    /// Says whether a pass has ended, with any search that must follow it. It pauses after about a `quota` of work.
+    pub fn go_on(
         &mut self,
         graph: &Graph,
         dearest: Cost,
+        quota: u64,
         rounding: &mut Rounding,
         held: &mut dyn Incumbent,
         effort: &mut Effort,
-    ) {
-        let (Self { endgame, awaits_trees, pending }, before, cutoff) = (self, effort.spent(), held.cutoff());
-        endgame.aim_at(graph, &held.tree());
-        let gap = endgame.gap();
-        let mut pass = |effort: &mut Effort| endgame.pass(dearest, effort);
-        let rivals = match pending.take() {
-            Some((rivals, work)) => rounding.settle_beside(graph, &rivals, (work, gap), held, effort, pass),
-            None => pass(effort),
-        };
-        *pending = rivals.map(|rivals| (rivals, ENDGAME_TREE_FACTOR * (effort.spent() - before)));
-        if let Some((rivals, work)) =
-            pending.take_if(|_| *awaits_trees || effort.threads() == 1 || endgame.is_over(dearest))
-        {
-            rounding.settle(graph, &rivals, (work, endgame.gap()), held, effort);
+    ) -> bool {
+        let (Self { endgame, awaits_trees, settles_first, cutoff }, before) = (self, effort.spent());
+        let first_cutoff = *cutoff.get_or_insert(held.cutoff());
+        let earned = |endgame: &Endgame| (ENDGAME_TREE_FACTOR * endgame.work, endgame.gap());
+        if !*settles_first {
+            endgame.aim_at(graph, &held.tree());
+            let (rivals, earned) = (endgame.rivals.take(), earned(endgame));
+            endgame.work *= u64::from(endgame.is_in_a_pass());
+            let mut pass = |effort: &mut Effort| effort.within(quota, |effort| endgame.pass(dearest, effort));
+            match rivals {
+                Some(rivals) => rounding.settle_beside(graph, &rivals, earned, held, effort, pass),
+                None => pass(effort),
+            }
+            endgame.work += effort.spent() - before;
+            *settles_first = endgame.rivals.is_some()
+                && (*awaits_trees || effort.threads() == 1 || endgame.is_over(dearest));
+            if endgame.is_in_a_pass() || *settles_first && effort.spent() - before >= quota {
+                return false;
+            }
         }
-        *awaits_trees = cutoff.saturating_sub(held.cutoff()) as f64 > ENDGAME_AWAITED_GAIN * endgame.gap();
+        if let Some(rivals) = endgame.rivals.take_if(|_| std::mem::take(settles_first)) {
+            rounding.settle(graph, &rivals, earned(endgame), held, effort);
+        }
+        *awaits_trees =
+            first_cutoff.saturating_sub(held.cutoff()) as f64 > ENDGAME_AWAITED_GAIN * endgame.gap();
+        *cutoff = None;
         endgame.aim_at(graph, &held.tree());
+        true
     }
 }

@@ -19,8 +19,9 @@ use crate::lp::digraph::Digraph;
 use crate::lp::{CutLp, Endgame, Saved};
 use crate::part::{Part, Size};
 use crate::tuning::{
-    ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, ENDGAME_NARROW_GAP, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES,
-    LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN, LP_WARM_ROUNDS, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
+    ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, ENDGAME_MOST_UNPAUSED_WORK, ENDGAME_NARROW_GAP,
+    ENDGAME_PAUSE_FRACTION, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN,
+    LP_WARM_ROUNDS, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
 };
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -41,6 +42,8 @@ pub(super) struct BranchAndCut {
     saved: std::sync::Arc<[u8]>,
     /// A root to go on with, until it is built.
     paused: Option<Vec<u8>>,
+    /// Of its earlier turns.
+    work: u64,
 }
 
 impl BranchAndCut {
@@ -57,6 +60,7 @@ impl BranchAndCut {
             warm_start: None,
             saved: part.saved_root.clone(),
             paused: None,
+            work: 0,
         }
     }
 
@@ -123,10 +127,12 @@ impl BranchAndCut {
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) -> Option<Expansion> {
+        let before = effort.spent();
         let mut node = self.path.pop().or_else(|| self.build(graph, held, effort))?;
         let expansion = self.tighten(graph, &mut node, held, effort);
         node.relaxation.call_back(effort);
         self.path.push(node);
+        self.work += effort.spent() - before;
         expansion
     }
 
@@ -226,7 +232,9 @@ impl BranchAndCut {
                 return None;
             }
             if node.endgame.is_some() {
-                if effort.to_the_end(|effort| self.play_endgame(graph, node, held, effort)) {
+                let most = ENDGAME_MOST_UNPAUSED_WORK * effort.threads() as u64;
+                let quota = (self.work / ENDGAME_PAUSE_FRACTION).min(most).max(effort.left());
+                if effort.to_the_end(|effort| self.play_endgame(graph, node, quota, held, effort)) {
                     break;
                 }
                 continue;
@@ -316,19 +324,20 @@ impl BranchAndCut {
         ControlFlow::Continue(())
     }
 
-    /// One pass. Says whether that has closed the node.
+    /// One pass, or about a `quota` of it. Says whether that has closed the node.
     fn play_endgame(
         &mut self,
         graph: &Graph,
         node: &mut Node,
+        quota: u64,
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) -> bool {
         let Some(mut passes) = node.endgame.take() else { return false };
         let dearest = |held: &dyn Incumbent| held.cutoff().saturating_sub(1) / self.divisor * self.divisor;
-        passes.next(graph, dearest(held), &mut self.rounding, held, effort);
+        let has_ended = passes.go_on(graph, dearest(held), quota, &mut self.rounding, held, effort);
         let dearest = dearest(held);
-        if effort.interrupted() || !passes.endgame.is_over(dearest) {
+        if !has_ended || effort.interrupted() || !passes.endgame.is_over(dearest) {
             node.endgame = Some(passes);
             return false;
         }

@@ -8,7 +8,7 @@ use crate::lp::row::Row;
 use crate::lp::row_table::{RowList, RowTable};
 use serde::{Deserialize, Serialize};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PausedLp {
     rows: RowList,
     values: Values,
@@ -28,7 +28,7 @@ pub(super) struct PausedLp {
     sweeping: Option<PausedSweeps>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct PausedSweeps {
     runs: u32,
     known: usize,
@@ -36,7 +36,7 @@ struct PausedSweeps {
 }
 
 /// In single precision, with the bits reversed, so that 0 and 1 are small numbers.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Values(Vec<u32>);
 
 impl Values {

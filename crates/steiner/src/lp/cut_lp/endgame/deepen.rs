@@ -11,30 +11,39 @@ use crate::tuning::{
     CASES_MOST_DEPTH, CASES_MOST_FAILURES, CASES_MOST_LEAVES, CASES_MOST_TRIES_AT_ONCE, PLACE_WELL_SERVED,
 };
 
-pub(super) fn deepen(tips: &mut Case<Tip>, goal: Goal, effort: &mut Effort) {
-    if let Case::Leaf(tip) = tips {
-        let before = tip.gap;
-        tip.tighten(goal, effort);
-        if tip.gap < PLACE_WELL_SERVED * before {
-            return;
+/// How far a visit has come.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+pub(super) struct Deepening {
+    has_begun: bool,
+    /// The work of its splits, and how many of them were in vain.
+    spent: u64,
+    failures: u32,
+}
+
+impl Deepening {
+    /// Tightens or splits some leaves. Says whether the visit goes on.
+    pub fn step(&mut self, tips: &mut Case<Tip>, goal: Goal, effort: &mut Effort) -> bool {
+        if !std::mem::replace(&mut self.has_begun, true)
+            && let Case::Leaf(tip) = tips
+        {
+            let before = tip.gap;
+            tip.tighten(goal, effort);
+            return tip.gap >= PLACE_WELL_SERVED * before;
         }
-    }
-    let (mut spent, mut failures) = (0, 0);
-    while !effort.interrupted() {
         let (room, mut open) = (CASES_MOST_LEAVES.saturating_sub(tips.leaves().len()), vec![]);
         gather(tips, goal, &mut open);
         open.sort_by(|a, b| tip(b).urgency().total_cmp(&tip(a).urgency()));
         let is_loose = |leaf: &Case<Tip>| matches!(tip(leaf).state, State::Loose(_));
-        let Some(worst) = open.first() else { return };
+        let Some(worst) = open.first() else { return false };
         if is_loose(worst) {
             let loose = open.into_iter().filter(|leaf| is_loose(leaf)).take(effort.threads());
             effort.share(loose, |leaf, effort| tip_mut(leaf).tighten(goal, effort));
-            continue;
-        } else if spent >= goal.budget
-            || failures >= CASES_MOST_FAILURES
+            return true;
+        } else if self.spent >= goal.budget
+            || self.failures >= CASES_MOST_FAILURES
             || tip(worst).depth >= CASES_MOST_DEPTH
         {
-            return;
+            return false;
         }
         let (least, tries) =
             (tip(worst).urgency() / 3.0, (effort.threads() / 2).clamp(1, CASES_MOST_TRIES_AT_ONCE));
@@ -43,9 +52,10 @@ pub(super) fn deepen(tips: &mut Case<Tip>, goal: Goal, effort: &mut Effort) {
         open.retain(|leaf| !is_loose(leaf) && is_due(tip(leaf)));
         open.truncate(tries.min(room));
         let before = effort.spent();
-        let Some(has_split) = split(open, tries, goal, effort) else { return };
-        (spent, failures) =
-            (spent + (effort.spent() - before) / tries as u64, failures + u32::from(!has_split));
+        let Some(has_split) = split(open, tries, goal, effort) else { return false };
+        self.spent += (effort.spent() - before) / tries as u64;
+        self.failures += u32::from(!has_split);
+        true
     }
 }
 

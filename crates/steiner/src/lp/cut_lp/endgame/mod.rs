@@ -5,7 +5,9 @@
 
 mod deepen;
 mod districts;
+mod pass;
 mod paused;
+mod paused_tips;
 mod plan;
 mod polish;
 mod small;
@@ -26,10 +28,9 @@ use crate::tuning::{
     ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE,
     ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
 };
+use pass::Pass;
 pub(super) use paused::PausedEndgame;
-use plan::{Place, Plan};
 use search::Cost;
-use small::Small;
 use survey::Survey;
 use tips::Goal;
 pub use whole::Rivals;
@@ -40,6 +41,11 @@ pub struct Endgame {
     /// The cost of the tree that it aims at, and the gap to that after each pass.
     cost: Cost,
     gaps: Vec<f64>,
+    /// While one is under way, the whole stays as it is.
+    pass: Option<Pass>,
+    /// Where the last pass leaves a better tree to be sought, and the work that has earned that.
+    pub rivals: Option<Rivals>,
+    pub work: u64,
 }
 
 impl CutLp {
@@ -68,50 +74,64 @@ impl CutLp {
 
 impl Endgame {
     pub fn new(relaxation: &CutLp) -> Self {
-        Self { whole: Whole::new(relaxation), cost: Cost::MAX, gaps: vec![] }
+        Self {
+            whole: Whole::new(relaxation),
+            cost: Cost::MAX,
+            gaps: vec![],
+            pass: None,
+            rivals: None,
+            work: 0,
+        }
     }
 
-    /// Shows it the best tree, before the first pass and whenever that may have changed.
+    /// Shows it the best tree, before the first pass and whenever that may have changed. A pass keeps its own.
     pub fn aim_at(&mut self, graph: &Graph, tree: &Tree) {
-        if std::mem::replace(&mut self.cost, tree.cost) != tree.cost || self.gaps.is_empty() {
+        if !self.is_in_a_pass()
+            && (std::mem::replace(&mut self.cost, tree.cost) != tree.cost || self.gaps.is_empty())
+        {
             self.whole.aim_at(graph, tree);
             self.gaps = vec![self.whole.gap()];
         }
     }
 
-    /// One visit to each place that has much of the gap. A better tree should be sought among those that stay open.
-    pub fn pass(&mut self, dearest: Cost, effort: &mut Effort) -> Option<Rivals> {
+    pub fn is_in_a_pass(&self) -> bool {
+        self.pass.is_some()
+    }
+
+    /// One visit to each place that has much of the gap. If the effort runs out, the next call goes on from there.
+    pub fn pass(&mut self, dearest: Cost, effort: &mut Effort) {
+        let until = effort.spent().saturating_add(effort.left().max(1));
+        effort.to_the_end(|effort| {
+            let mut pass = self.pass.take().unwrap_or_else(|| self.begin_pass(dearest, effort));
+            match pass.go_on(&self.whole, until.saturating_sub(effort.spent()), effort) {
+                true => self.end_pass(pass, effort),
+                false => self.pass = Some(pass),
+            }
+        })
+    }
+
+    fn begin_pass(&mut self, dearest: Cost, effort: &mut Effort) -> Pass {
         let (allowed, idle) = (self.allowed(dearest), self.idle_passes());
         let Survey { gap, cores, .. } = self.survey(allowed, PLACE_HOPS + idle, effort);
-        let (whole, count) = (&self.whole, cores.len().max(1) as f64);
-        let ledger = whole.relaxation.ledger();
-        let plan = Plan::new(whole, &ledger, cores);
+        // As they are saved, so that whoever takes the pass over deals the rows alike.
+        self.whole.relaxation.values.iter_mut().for_each(|value| *value = f64::from(*value as f32));
+        let (edges, count) = (self.whole.relaxation.digraph.edge_count() as u64, cores.len().max(1) as f64);
         let little = allowed / (20.0 + 4.0 * count);
-        let budget =
-            (CASES_WORK_PER_EDGE * whole.relaxation.digraph.edge_count() as u64).max(CASES_LEAST_WORK);
+        let budget = (CASES_WORK_PER_EDGE * edges).max(CASES_LEAST_WORK);
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
-        let goal = Goal { much, little, budget: budget * u64::from(u32::from(!self.is_wide()) + idle) };
-        let (threads, weight) = (effort.threads(), plan.places.iter().map(Place::weight).sum::<usize>());
-        let outcomes = effort.share(&plan.places, |place, effort| {
-            // The others' threads soon fall idle.
-            let (stop, threads) =
-                (|| effort.interrupted(), (2 * threads * place.weight()).div_ceil(weight).min(threads));
-            let own = &mut Effort::new(u64::MAX, &stop).on_threads(threads);
-            let outcome = (!stop()).then(|| Small::new(whole, &ledger, &plan, place).visit(goal, own));
-            let work = own.spent();
-            effort.spend(work);
-            outcome
-        });
-        let merges = self.whole.merges;
-        let rivals = self.whole.take_in(outcomes.into_iter().flatten(), effort);
+        Pass::new(cores, Goal { much, little, budget: budget * u64::from(u32::from(!self.is_wide()) + idle) })
+    }
+
+    fn end_pass(&mut self, pass: Pass, effort: &mut Effort) {
+        let (merges, places, before) = (self.whole.merges, pass.cores.len(), self.gap());
+        self.rivals = self.whole.take_in(pass.outcomes(), effort);
         // A merge first widens the gap.
         if (merges + 1..=ENDGAME_MOST_MERGES).contains(&self.whole.merges) {
             self.gaps.clear();
         }
         self.gaps.push(self.whole.gap());
         let (edges, searches) = (self.whole.relaxation.digraph.costs.len(), self.whole.searches.len());
-        tracing::trace!(edges, places = plan.places.len(), searches, before = gap, gap = self.gap(), "pass");
-        rivals
+        tracing::trace!(edges, places, searches, before, gap = self.gap(), "pass");
     }
 
     /// Polishes the spots that it finds, for as long as they have much of the gap and that pays.
@@ -143,6 +163,12 @@ impl Endgame {
 
     pub fn gap(&self) -> f64 {
         self.gaps.last().copied().unwrap_or(f64::INFINITY)
+    }
+
+    /// What the next pass would start from.
+    #[cfg(test)]
+    pub fn measured_gap(&self) -> f64 {
+        self.whole.gap()
     }
 
     /// How many of the last passes have together gained next to nothing.

@@ -1,7 +1,13 @@
-//! An endgame between two passes, as it is saved.
+//! An endgame as it is saved, with any pass that is under way.
 
 use super::Endgame;
-use super::whole::{Doubt, Search, Start, Whole};
+use super::deepen::Deepening;
+use super::pass::{Pass, Tips, Visit};
+use super::paused_tips::PausedTips;
+use super::survey::Core;
+use super::tips::Goal;
+use super::whole::{Doubt, Outcome, Rivals, Search, Start, Whole};
+use crate::graph::Vertex;
 use crate::lp::cases::{Case, Cases, Leaf};
 use crate::lp::cut_lp::CutLp;
 use crate::lp::cut_lp::paused::PausedLp;
@@ -22,6 +28,29 @@ pub(in crate::lp::cut_lp) struct PausedEndgame {
     merges: u32,
     cost: Cost,
     gaps: Vec<f64>,
+    pass: Option<(Vec<Core>, Goal, Vec<PausedVisit>)>,
+    /// All, and the likeliest.
+    rivals: Option<(PausedLp, Option<PausedLp>)>,
+    work: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum PausedVisit {
+    Due,
+    Begun(u64, Deepening, Box<PausedTips>),
+    Ended(Box<PausedOutcome>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct PausedOutcome {
+    changes: Vec<(u32, f64)>,
+    new_rows: RowList,
+    values: Vec<(Arc, f64)>,
+    search: Option<(Option<usize>, PausedSearch)>,
+    rival: Vec<(Arc, f64)>,
+    gap: f64,
+    stuck: Vec<u32>,
+    ties: Vec<Vertex>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +70,7 @@ struct PausedSearch {
 }
 
 impl PausedEndgame {
-    pub fn new(Endgame { whole, cost, gaps }: &Endgame, table: &mut RowTable) -> Self {
+    pub fn new(Endgame { whole, cost, gaps, pass, rivals, work }: &Endgame, table: &mut RowTable) -> Self {
         Self {
             relaxation: PausedLp::new(&whole.relaxation, table),
             searches: whole.searches.iter().map(|search| PausedSearch::new(search, table)).collect(),
@@ -51,11 +80,19 @@ impl PausedEndgame {
             merges: whole.merges,
             cost: *cost,
             gaps: gaps.clone(),
+            pass: pass.as_ref().map(|Pass { cores, goal, visits }| {
+                (cores.clone(), *goal, visits.iter().map(|visit| PausedVisit::new(visit, table)).collect())
+            }),
+            rivals: rivals.as_ref().map(|Rivals { all, likeliest }| {
+                (PausedLp::new(all, table), likeliest.as_ref().map(|it| PausedLp::new(it, table)))
+            }),
+            work: *work,
         }
     }
 
     pub fn resume(self, original: &CutLp, table: &[Row]) -> Endgame {
-        let Self { relaxation, searches, has_passed, stuck, sets, merges, cost, gaps } = self;
+        let Self { relaxation, searches, has_passed, stuck, sets, merges, cost, gaps, pass, rivals, work } =
+            self;
         let blank = Whole::new(original);
         let searches = searches.into_iter().map(|search| search.resume(table)).collect();
         let mut whole = Whole {
@@ -71,7 +108,52 @@ impl PausedEndgame {
         if has_passed {
             whole.pay_searches();
         }
-        Endgame { whole, cost, gaps }
+        let pass = pass.map(|(cores, goal, visits)| Pass {
+            cores,
+            goal,
+            visits: visits.into_iter().map(|visit| visit.resume(table)).collect(),
+        });
+        let rival = |paused: PausedLp| paused.resume(whole.relaxation.without_rows(), table);
+        let rivals =
+            rivals.map(|(all, likeliest)| Rivals { all: rival(all), likeliest: likeliest.map(rival) });
+        Endgame { whole, cost, gaps, pass, rivals, work }
+    }
+}
+
+impl PausedVisit {
+    fn new(visit: &Visit, table: &mut RowTable) -> Self {
+        match visit {
+            Visit::Due => Self::Due,
+            Visit::Begun(place, deepening, Tips::Own(tips)) => {
+                Self::Begun(*place, *deepening, PausedTips::new(tips).into())
+            }
+            Visit::Begun(place, deepening, Tips::Saved(tips)) => {
+                Self::Begun(*place, *deepening, tips.clone())
+            }
+            Visit::Ended(outcome) => Self::Ended(Box::new(PausedOutcome {
+                changes: outcome.changes.clone(),
+                new_rows: table.list(&outcome.new_rows),
+                values: outcome.values.clone(),
+                search: outcome.search.as_ref().map(|(old, search)| (*old, PausedSearch::new(search, table))),
+                rival: outcome.rival.clone(),
+                gap: outcome.gap,
+                stuck: outcome.stuck.clone(),
+                ties: outcome.ties.clone(),
+            })),
+        }
+    }
+
+    fn resume(self, table: &[Row]) -> Visit {
+        match self {
+            Self::Due => Visit::Due,
+            Self::Begun(place, deepening, tips) => Visit::Begun(place, deepening, Tips::Saved(tips)),
+            Self::Ended(outcome) => {
+                let PausedOutcome { changes, new_rows, values, search, rival, gap, stuck, ties } = *outcome;
+                let (new_rows, search) =
+                    (new_rows.rows(table), search.map(|(old, search)| (old, search.resume(table))));
+                Visit::Ended(Outcome { changes, new_rows, values, search, rival, gap, stuck, ties }.into())
+            }
+        }
     }
 }
 

@@ -11,6 +11,8 @@ use crate::lp::digraph::Arc;
 use crate::lp::place::{Ledger, Names, Ranks, Set, begun_by};
 use crate::lp::row::Row;
 use crate::tuning::{CASES_FEWEST_ROUNDS, CASES_UPSETTING_VIOLATION};
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
 
 pub(super) struct Small<'a> {
     pub whole: &'a Whole,
@@ -49,6 +51,19 @@ impl<'a> Small<'a> {
             ..own
         };
         Self { whole, plan, place, names, blank, given }
+    }
+
+    /// In place of [`Self::tips`], for a visit that has its own.
+    pub fn take_rows_of_leaves(&mut self) {
+        let search = self.place.core.search.map(|index| &self.whole.searches[index]);
+        self.given.extend(search.into_iter().flat_map(|search| search.cases.rows()));
+    }
+
+    /// Of all that a leaf names by number.
+    pub fn fingerprint(&self) -> u64 {
+        let Self { place, names, blank: CutLp { digraph, .. }, given, .. } = self;
+        let vertices = Vec::from_iter(digraph.vertices().map(|own| (names.vertex(own), digraph.links(own))));
+        FxBuildHasher.hash_one((vertices, Vec::from_iter(names.pairs()), &place.rows, given.len()))
     }
 
     /// Each leaf of the search so far takes on the whole's rows too.

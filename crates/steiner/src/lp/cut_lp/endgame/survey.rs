@@ -14,6 +14,7 @@ pub(super) struct Survey {
     pub spots: Vec<u32>,
 }
 
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct Core {
     pub edges: Vec<u32>,
     pub gap: f64,

@@ -25,7 +25,7 @@ pub(super) struct Tip {
     pub was_rival: bool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(super) enum State {
     /// It needs at least so many rounds.
     Loose(u32),
@@ -35,7 +35,7 @@ pub(super) enum State {
     Lagging,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct Goal {
     /// A leaf is split only if its gap is more than this, and is left alone once it is less than that.
     pub much: f64,

@@ -1,6 +1,6 @@
 //! Works on one place, and says what that changes in the whole.
 
-use super::deepen::deepen;
+use super::deepen::Deepening;
 use super::small::Small;
 use super::tips::{Goal, State, Tip};
 use super::whole::{Doubt, Outcome, Search, Start};
@@ -31,17 +31,38 @@ fn choose_rival(tips: &mut Case<Tip>, much: f64) -> &Tip {
 }
 
 impl Small<'_> {
-    pub fn visit(mut self, goal: Goal, effort: &mut Effort) -> Outcome {
-        let (mut tips, place, before) = (self.tips(), self.place, effort.spent());
+    pub fn begin_visit(&mut self, effort: &mut Effort) -> Case<Tip> {
+        let tips = self.tips();
         let size = |tip: &Tip| 30 * tip.relaxation.size() + 100 * tip.relaxation.values.len();
         effort.spend(tips.leaves().into_iter().map(size).sum::<usize>() as u64);
-        let may_split = goal.budget > 0 && (place.is_ripe || place.rows.len() <= CASES_MOST_UNRIPE_ROWS);
-        deepen(&mut tips, Goal { budget: if may_split { goal.budget } else { 0 }, ..goal }, effort);
-        let leaves = tips.leaves();
+        tips
+    }
+
+    fn may_split(&self, goal: Goal) -> bool {
+        goal.budget > 0 && (self.place.is_ripe || self.place.rows.len() <= CASES_MOST_UNRIPE_ROWS)
+    }
+
+    /// Says whether the visit goes on.
+    pub fn step(
+        &self,
+        tips: &mut Case<Tip>,
+        deepening: &mut Deepening,
+        goal: Goal,
+        effort: &mut Effort,
+    ) -> bool {
+        deepening.step(
+            tips,
+            Goal { budget: if self.may_split(goal) { goal.budget } else { 0 }, ..goal },
+            effort,
+        )
+    }
+
+    pub fn end_visit(self, mut tips: Case<Tip>, goal: Goal) -> Outcome {
+        let (place, may_split, leaves) = (self.place, self.may_split(goal), tips.leaves());
         let gap = leaves.iter().map(|tip| tip.gap).fold(f64::MIN, f64::max);
         if place.core.gap > goal.much {
-            let (rows, work) = (place.rows.len(), effort.spent() - before);
-            tracing::trace!(rows, first = place.core.gap, last = gap, leaves = leaves.len(), work, "place");
+            let (rows, leaves) = (place.rows.len(), leaves.len());
+            tracing::trace!(rows, first = place.core.gap, last = gap, leaves, "place");
         }
         let rival = self.differences(&choose_rival(&mut tips, goal.much).relaxation);
         let outcome = match &tips {
