@@ -28,3 +28,11 @@ And Aachen with no exchange, at 60% of its revenues, took 6.6 s for 4.4, in a bu
 | Thinning the ascent's cuts, as on a mesh | The LP has 2.5 to 3.8 million entries for 7.2, but was no sooner done |
 | Rationing wide cuts, as with a reach | Quicker rounds, and 0.062% for 0.021% after 55 s |
 | Probes of 32, 20 or 12 vertices, with fewer bridges | Up to 60% less of probing's work, but kernels up to 16% larger |
+
+## Slow, or a stall?
+
+In a stall the method that would prove a map gets no more turns. Neither of these is one. Both ran at bb87ea8d, on one thread of a busy machine.
+
+- **Leipzig at 1,198 with no exchange** was 1.4% open after 410 s, on a shared core at the lowest priority. Its bound had not moved since the 35th second, so it looks like a stall.
+  But the LP had its turns to the end. It had 18 million entries, and ended only its first round. That is the bad luck above, and it stays a miss.
+- **`towers-600`** ended within half a minute with each of five seeds.

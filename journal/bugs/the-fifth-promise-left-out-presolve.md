@@ -15,5 +15,15 @@ Class 5. Fixed.
 
 Work is counted as a turn ends, and one of Utrecht's took about half a minute, so that row is rough. An earlier run of it, beside a build, was too uneven to judge.
 
+A later single run of Utrecht, with a test build on two cores, tells new work from repeated work. The planner was killed for good after 80 s, in a search for trees after the LP's seventh round. Its last draft was 27 s old.
+
+| Seconds from the death | | Millions of units a second |
+|---|---|---|
+| -62 to -13 | Rounds 1 to 7 | 172 |
+| 0 to 7 | Another peer rescues the job and resumes the root | |
+| 7 to 45 | It repeats rounds 5 to 7, and ends that search | |
+| 45 to 61 | New work, from round 8 on | 178 |
+| 61 to 77 | New work, through round 10 | 316 |
+
 **Test.** steiner: `a_root_that_is_taken_over_halfway_keeps_nine_tenths_of_its_pace`, for the work being new. sim: `a_planners_death_or_pause_costs_a_draft_and_a_second_however_long_it_has_run`, for the wait.
 The lab still does not judge a real map's root.
