@@ -21,3 +21,5 @@ A late peer would then keep only the jobs of a signed recovery (`protocol/vouche
 **Cost.** None.
 
 **Tried.** On paper. If only the authority could sign a recovery, the third scene would close. But then a fleet whose operator has only an admin's file could not recover, as it is promised to.
+
+What the signed design would do with an unsigned recovery was run: late peers dropped its jobs. The thief's job went, and so did the acknowledged job of the honest twin. So signatures help only once a token alone can no longer recover.

@@ -10,10 +10,10 @@ Class 2. Fixed. Found by the outside test of the core.
 The asker adds those whose end the sender has yet to hear. A returning neighbour counts as new until each of these has been offered, and catalogs that look alike no longer spare the first comparison.
 Only what every comparison since the return has found is waited for, so a busy fleet gets there too.
 
-The first fix guessed from the neighbour's summaries, for 12.5 s. It missed a forgotten job, whose summary is the same with ledgers and without, a running one, and any slower read.
+The first fix guessed from the neighbour's summaries, for 12.5 s. It missed a forgotten job, whose summary is the same with ledgers and without, and any slower read.
 
 `/readyz` speaks only for neighbours that are well. For a machine that is cut off, down or sick, `may-wipe` asks the machine itself.
 
 **Cost.** One more field in a message, and one comparison for each new link. The neighbours are unready for as long as those reads take, unless that disk reports trouble.
 
-**Test.** The first four in `crates/sim/src/tests/returning.rs`.
+**Test.** The first three in `crates/sim/src/tests/returning.rs` fail if the sender names nothing. The fourth, of a running job, passes either way.
