@@ -10,6 +10,6 @@ Class 2. Fixed. Found by the outside test of the core.
 
 **Test.** The two `a_late_proof_reaches_the_successor_…` in the simulator's `tests::heirs`.
 
-**Cost.** A stopped job's tree stays in memory for a beat and a round trip after its deletion, and while the keepers are out of reach. A peer that dies just then takes it along, and the successor searches that part again. Nobody was shown it.
+**Cost.** A stopped job's tree stays in memory for a beat and a round trip after its deletion, and while the keepers are out of reach. It is [now on the disk too](a-crash-after-a-forget-lost-a-late-proof.md).
 
 **Tried.** On paper, to obey a deletion only once the successor is known. That closes the last beat too, but every vote on a deletion would wait for a second canvass, and for good if the successor's record is lost.

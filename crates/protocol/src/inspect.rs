@@ -173,7 +173,12 @@ fn gossip(gossip: &JobGossip) -> String {
 pub fn tombstone() -> crate::Bytes {
     let ticket = crate::Ticket { nonce: 0, founding: crate::Founding(0), founders: Vec::new() };
     let spec = crate::Spec { ticket, options: Default::default(), file: crate::BlobId::of(&[]) };
-    let (settled, priority, unread, upload) = Default::default();
+    let (settled, priority, unread, upload, bequest) = Default::default();
     let verdict = Verdict { end: Some(bare_end(Status::Forgotten)), ..Verdict::default() };
-    seal(&JobRecord { spec, verdict, settled, priority, unread, upload })
+    seal(&JobRecord { spec, verdict, settled, priority, unread, upload, bequest })
+}
+
+/// Whether it is the record of a forgotten job, and holds no tree for a successor.
+pub fn is_bare_tombstone(record: &[u8]) -> bool {
+    unseal::<JobRecord>(record).is_some_and(|it| it.verdict.mark().is_forgotten() && it.bequest.is_none())
 }

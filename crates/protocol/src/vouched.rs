@@ -66,7 +66,8 @@ pub fn keep_only(
             let bound = trees.bound.min(held.bound);
             (record.verdict, record.settled) = (Verdict { end: None, bound, ..trees }, false);
         }
-        if record.priority.take_if(|_| is_new(Key::Job(job))).is_some() || !is_covered {
+        let had_bequest = record.bequest.take_if(|_| is_new(Key::Job(job))).is_some();
+        if record.priority.take_if(|_| is_new(Key::Job(job))).is_some() || had_bequest || !is_covered {
             changes.push((Key::Job(job), Some(seal(&record))));
         }
     }

@@ -44,6 +44,13 @@ pub(crate) fn since<'de, const FIRST_FORMAT: u8, T: Deserialize<'de> + Default, 
     }
 }
 
+/// The same for a record's last fields, before which the first records of that format end.
+pub(crate) fn last_since<'de, const FIRST_FORMAT: u8, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+    field: D,
+) -> Result<T, D::Error> {
+    Ok(since::<FIRST_FORMAT, _, _>(field).unwrap_or_default())
+}
+
 #[test]
 fn an_earlier_record_is_read_without_its_new_fields_and_a_later_one_is_not_read() {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]

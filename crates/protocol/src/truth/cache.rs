@@ -144,7 +144,7 @@ impl Cache {
             false => _ = self.cleared_for.take_if(|other| *other == job.id),
         }
         job.tree.was_needed = job.tree.need.is_some();
-        let need = job.tree.need.take().filter(|_| job.verdict().is_abridged());
+        let need = job.tree.need.take().filter(|_| job.is_abridged());
         if job.tree.copy != Stored::Reading {
             self.reading.remove(&job.id);
         }

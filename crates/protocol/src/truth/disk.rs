@@ -6,7 +6,7 @@ use super::held_verdict::HeldVerdict;
 use super::kept::Kept;
 use super::plans::Plans;
 use super::upload::Upload;
-use crate::base::disk_format::since;
+use crate::base::disk_format::{last_since, since};
 use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
@@ -28,8 +28,11 @@ pub struct JobRecord {
     /// Set if the verdict's solutions may have been taken on another peer's word.
     #[serde(deserialize_with = "since::<10, _, _>")]
     pub unread: Option<()>,
-    #[serde(deserialize_with = "Upload::if_any")]
+    #[serde(deserialize_with = "last_since::<10, _, _>")]
     pub upload: Option<Upload>,
+    /// A forgotten job's last verdict, until its heir has stored that, and whether it is unread.
+    #[serde(deserialize_with = "last_since::<11, _, _>")]
+    pub bequest: Option<(Verdict, bool)>,
 }
 
 impl JobRecord {
@@ -41,7 +44,8 @@ impl JobRecord {
     pub(super) fn of(
         spec: &Spec,
         verdict: &HeldVerdict,
-        (_, settled, priority, upload): RecordVersion,
+        bequest: Option<&HeldVerdict>,
+        (_, settled, priority, upload, _): RecordVersion,
     ) -> Self {
         let unread = verdict.is_unread().then_some(());
         Self {
@@ -51,6 +55,7 @@ impl JobRecord {
             priority,
             unread,
             upload: Some(upload),
+            bequest: bequest.map(|left| (Verdict::clone(left), left.is_unread())),
         }
     }
 }
@@ -97,8 +102,8 @@ impl<Version: Copy + PartialEq> Slot<Version> {
     }
 }
 
-/// The verdict, whether it is acknowledged, the priority, and how far the file has come.
-pub(super) type RecordVersion = (Mark, bool, Option<PriorityChange>, Upload);
+/// The verdict, whether it is acknowledged, the priority, how far the file has come, and whether it has a bequest.
+pub(super) type RecordVersion = (Mark, bool, Option<PriorityChange>, Upload, bool);
 
 #[derive(Default)]
 pub struct Disk {
@@ -147,6 +152,7 @@ pub(super) struct Contents<'a> {
     pub job: JobId,
     pub spec: &'a Spec,
     pub verdict: &'a HeldVerdict,
+    pub bequest: Option<&'a HeldVerdict>,
     pub version: RecordVersion,
     pub elapsed: Duration,
     pub file: &'a File,
@@ -157,7 +163,13 @@ pub(super) struct Contents<'a> {
 
 impl Disk {
     pub fn with_record(record: &JobRecord) -> Self {
-        let stored = Some((record.verdict.mark(), record.settled, record.priority, record.upload()));
+        let stored = Some((
+            record.verdict.mark(),
+            record.settled,
+            record.priority,
+            record.upload(),
+            record.bequest.is_some(),
+        ));
         Self { record: Slot { stored, ..Slot::default() }, ..Self::default() }
     }
 
@@ -190,11 +202,11 @@ impl Disk {
     }
 
     pub fn priority(&self) -> Option<PriorityChange> {
-        self.record.stored.and_then(|(_, _, priority, _)| priority)
+        self.record.stored.and_then(|(_, _, priority, ..)| priority)
     }
 
     pub fn upload(&self) -> Option<Upload> {
-        self.record.stored.map(|(.., upload)| upload)
+        self.record.stored.map(|(.., upload, _)| upload)
     }
 
     pub(super) fn point(
@@ -267,17 +279,18 @@ impl Disk {
 
     /// Returns whether anything is still unsaved.
     pub(super) fn save(&mut self, contents: Contents, is_leaf: bool, out: &mut Outbox) -> bool {
-        let Contents { job, spec, verdict, version, elapsed, file, plans, is_acknowledged, kept } = contents;
+        let Contents { job, spec, verdict, bequest, version, elapsed, file, plans, is_acknowledged, kept } =
+            contents;
         let mark = verdict.mark();
         debug_assert!(
             self.mark().is_none_or(|stored| mark.covers(stored)),
             "a record never goes back (rule 9)"
         );
 
-        let record = || seal(&JobRecord::of(spec, verdict, version));
+        let record = || seal(&JobRecord::of(spec, verdict, bequest, version));
         // A vote may rest on the stored record as soon as the file is synced, though this write were still under way.
         let would_go_back = version.3 == Upload::AtOneSite && self.upload() >= Some(Upload::Abroad);
-        let mut unsaved = match verdict.is_abridged() || would_go_back {
+        let mut unsaved = match bequest.unwrap_or(verdict).is_abridged() || would_go_back {
             true => !self.record.holds(version),
             false => self.record.keep(version, Key::Job(job), record, out),
         };

@@ -285,7 +285,7 @@ impl Jobs {
         // Its successor may yet need its file.
         let is_needed = job.verdict().mark().is_proved()
             && job.spec.options.next_in_line(id).is_some_and(|next| self.all.contains_key(&next.id()));
-        if job.has_deleted_progress() && job.bequest.is_none() && !is_needed {
+        if job.has_deleted_progress() && !is_needed {
             self.graves.bury(job, true);
             self.forgotten.remove(&id);
             self.all.remove(&id);
@@ -353,8 +353,12 @@ mod tests {
     fn nothing_waits_for_the_end_of_a_job_whose_file_turns_out_to_be_lost() {
         let (mut jobs, mut out) = (Jobs::default(), Outbox::for_test(0, 0));
         let spec = Spec::blank(0);
-        let (id, version) = (spec.id(), (Verdict::default().mark(), false, None, Upload::Stored));
-        jobs.restore(Key::Job(id), &seal(&JobRecord::of(&spec, &Default::default(), version)), &mut out);
+        let (id, version) = (spec.id(), (Verdict::default().mark(), false, None, Upload::Stored, false));
+        jobs.restore(
+            Key::Job(id),
+            &seal(&JobRecord::of(&spec, &Default::default(), None, version)),
+            &mut out,
+        );
         let job = jobs.wake(id).unwrap();
         job.advance(false, &mut out);
         job.end(EndKind::Cancelled, None, &mut out);

@@ -118,9 +118,10 @@ impl Inheritances {
             self.given.remove(&job.id);
             self.unshared.remove(&job.id);
         }
-        if is_useless || matches!(sequel, Sequel::Heir(_)) {
-            job.bequest = None;
-        }
+        job.bequest.take_if(|left| match sequel {
+            Sequel::Heir(heir) => heir.has_stored_findings(left.mark()),
+            _ => is_useless,
+        });
         if is_useless && mark.is_forgotten() && matches!(sequel, Sequel::Unknown(_)) {
             job.discard_proofs(out);
         }

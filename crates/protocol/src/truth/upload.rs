@@ -4,9 +4,8 @@
 //! An upload that breaks off has then left no vote, list or floor behind. Once it has answered, it does so whatever
 //! becomes of the file.
 
-use crate::base::disk_format::since;
 use crate::base::verdict::Mark;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Upload {
@@ -35,11 +34,6 @@ impl Upload {
     /// For a record with this mark. Most marks say as much themselves, which spares a write.
     pub(super) fn beside(self, mark: Mark) -> Self {
         if mark.needed_the_file() && self == Self::Stored { Self::Abroad } else { self }
-    }
-
-    /// The first records of format 10 end before it.
-    pub(super) fn if_any<'de, D: Deserializer<'de>>(record: D) -> Result<Option<Self>, D::Error> {
-        Ok(since::<10, _, _>(record).unwrap_or_default())
     }
 }
 

@@ -12,6 +12,7 @@ mod easy_jobs;
 mod ending;
 mod flaws;
 mod fleet_shares;
+mod forgetting;
 mod founding;
 mod handovers;
 mod health;

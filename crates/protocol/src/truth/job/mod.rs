@@ -45,7 +45,7 @@ pub struct Job {
     pub hints: Hints,
     pub alone: Option<Box<Alone>>,
     verdict: HeldVerdict,
-    /// What that was until the job was forgotten, while an heir may lack it. It is never shown, sent or stored.
+    /// What that was until the job was forgotten, while an heir's disk may lack it. It is never shown or sent.
     pub(super) bequest: Option<Box<HeldVerdict>>,
     /// What its predecessor had counted when that ended.
     earlier_nodes: u64,
@@ -265,6 +265,7 @@ impl Job {
             elapsed: self.elapsed(out),
             spec: &self.spec,
             verdict,
+            bequest: self.bequest.as_deref(),
             file: &self.file,
             plans: &mut self.plans,
             is_acknowledged: self.acknowledged.covers(self.verdict.mark()),
@@ -273,7 +274,7 @@ impl Job {
         let saving = is_early || self.disk.save(contents, is_leaf, out);
         if !self.verdict.is_abridged() && self.tree.is_lost() {
             self.tree.copy = Stored::AtRest;
-        } else if self.verdict.is_abridged() && !self.has_stored_record() {
+        } else if self.is_abridged() && !self.has_stored_record() {
             self.tree.need(Need::Now);
         }
         let keeping = !self.is_running() && self.kept.advance(out);

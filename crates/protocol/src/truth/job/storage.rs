@@ -48,11 +48,12 @@ impl Job {
     }
 
     fn of_record(record: JobRecord, me: Capacity, now: Time) -> Self {
-        let (disk, upload, JobRecord { spec, verdict, settled, priority, unread, .. }) =
+        let (disk, upload, JobRecord { spec, verdict, settled, priority, unread, bequest, .. }) =
             (Disk::with_record(&record), record.upload(), record);
         let verdict = HeldVerdict::new(verdict, unread.is_some());
         let mut job = Self { file: File::unchecked(), verdict, disk, ..Self::blank(spec, me, now) };
         (job.priority_change, job.upload) = (priority, upload);
+        job.bequest = bequest.map(|(left, is_unread)| Box::new(HeldVerdict::new(left, is_unread)));
         if settled {
             job.acknowledged.raise(job.verdict.mark());
         }
@@ -67,6 +68,7 @@ impl Job {
     /// Whether it is settled, and the disk says so and has its file.
     pub(in crate::truth) fn can_be_buried(&self) -> bool {
         self.is_settled()
+            && self.bequest.is_none()
             && self.has_stored_record()
             && (self.verdict.mark().is_forgotten() || self.file.is_at_rest())
     }
@@ -78,12 +80,18 @@ impl Job {
     pub(super) fn record_version(&self, mark: Mark) -> RecordVersion {
         let has_shown_tree =
             self.is_running() && mark.needed_the_file() && !self.acknowledged.lacks_answer_of(mark);
-        (mark, has_shown_tree || self.has_acknowledged_end(), self.priority_change, self.upload_beside(mark))
+        let is_acknowledged = has_shown_tree || self.has_acknowledged_end();
+        (mark, is_acknowledged, self.priority_change, self.upload_beside(mark), self.bequest.is_some())
     }
 
     /// Its record must be stored.
     pub(in crate::truth) fn abridge(&mut self) {
         self.verdict.abridge();
+    }
+
+    /// Whether only its record has its tree.
+    pub(in crate::truth) fn is_abridged(&self) -> bool {
+        self.bequest.as_deref().unwrap_or(&self.verdict).is_abridged()
     }
 
     /// A record that is damaged is written again, once a neighbour has sent as good a tree.
@@ -93,7 +101,9 @@ impl Job {
             return;
         }
         let record = bytes.and_then(|bytes| unseal::<JobRecord>(&bytes)).filter(|it| it.spec.id() == self.id);
-        record.iter().for_each(|record| self.verdict.fill_from(&record.verdict, true));
+        let held = self.bequest.as_deref_mut().unwrap_or(&mut self.verdict);
+        record.iter().for_each(|record| held.fill_from(&record.verdict, true));
+        self.bequest.take_if(|left| left.is_abridged());
         self.tree.copy = Stored::AtRest;
         if self.verdict.is_abridged() {
             out.note(Note::trouble(
@@ -108,6 +118,8 @@ impl Job {
     /// The read is being repeated. Meanwhile the tree stays in memory or is fetched, and the record is written again.
     fn on_record_unreadable(&mut self, out: &Outbox) {
         self.disk.on_record_lost();
+        // A deletion must not wait for good, and an heir can search that part again.
+        self.bequest.take_if(|left| left.is_abridged());
         if self.tree.copy == Stored::Reading {
             self.tree.copy = Stored::Lost(out.now());
         }
@@ -115,7 +127,7 @@ impl Job {
 
     pub(in crate::truth) fn remains(&self, is_swept: bool) -> Remains {
         Remains {
-            record: JobRecord::of(&self.spec, &self.verdict, self.record_version(self.verdict.mark())),
+            record: JobRecord::of(&self.spec, &self.verdict, None, self.record_version(self.verdict.mark())),
             submitted: self.submitted,
             was_polled: self.acknowledged.was_polled(),
             is_file_checked: self.file.is_surely_on_disk(),
@@ -174,6 +186,12 @@ impl Job {
         self.disk.has_reached(point, self.plans.is_unsaved().is_some())
             && self.file.unsaved().is_none()
             && self.kept.is_saved()
+    }
+
+    /// Whether its record has all that it could take from a predecessor with this mark.
+    pub(in crate::truth) fn has_stored_findings(&self, theirs: Mark) -> bool {
+        let findings = Mark { end: theirs.end.filter(|_| theirs.is_proved()), unchecked: None, ..theirs };
+        self.disk.mark().is_some_and(|stored| stored.covers(findings) || stored.is_unbeatable())
     }
 
     /// Or a greater one, with ledgers.

@@ -65,8 +65,7 @@ impl Job {
             self.assemble_best(out);
         }
         let before = self.verdict.mark();
-        let has_tree = self.verdict.best.is_some() && !self.verdict.is_abridged();
-        if other.mark().is_forgotten() && has_tree && !self.acknowledged.had_proof() {
+        if other.mark().is_forgotten() && self.verdict.best.is_some() && !self.acknowledged.had_proof() {
             self.bequest = Some(Box::new(HeldVerdict::new(self.verdict.clone(), self.verdict.is_unread())));
         }
         self.verdict.merge(other, self.file.instance().map_or(if_unparsed, |it| Basis::Instance(&**it)));
