@@ -1,8 +1,10 @@
 //! No user can keep another out.
 
+use crate::access::submit;
 use crate::harness::{Fleet, eventually, reply, request};
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::Duration;
 
 fn small_peer(memory: &str, users: &[&str]) -> Fleet {
     let mut fleet = Fleet::stopped("a");
@@ -62,4 +64,31 @@ fn abandoned_reads_take_only_their_own_users_places() {
         let _reads = [(); 60].map(|()| request(&fleet.api(0), &unknown, &token, b""));
         assert_eq!(fleet.http_as("bob", 0, "GET /v1/fleet", b"").0, 200);
     }
+}
+
+/// Its peers have so many threads, and its users are ann and bob.
+fn unequal_fleet(sites: &str, threads: &[usize]) -> Fleet {
+    let mut fleet = Fleet::stopped(sites);
+    for (peer, threads) in threads.iter().enumerate() {
+        let command = fleet.peer_command(peer).replace("--threads 1", &format!("--threads {threads}"));
+        fleet.spawn(peer, &format!("{command} --join {}", fleet.every(Fleet::address)));
+    }
+    fleet.await_founding();
+    for user in ["ann", "bob"] {
+        fleet.desk.run(&format!("user add {user} --role planner --keys . -o {user}.toml")).exits(0);
+    }
+    fleet
+}
+
+#[test]
+fn two_users_get_equal_parts_of_machines_of_unequal_size() {
+    let fleet = unequal_fleet("abc", &[1, 2, 8]);
+    let jobs = ["ann", "bob"].map(|user| submit(&fleet, user, "SYNTHETIC nodes=1000000001 pace_us=20000"));
+    let [before, after] = [12, 20].map(|seconds| {
+        std::thread::sleep(Duration::from_secs(seconds));
+        let nodes = |job| fleet.ask(&format!("status {job}")).exits(0).answer()["nodes"].as_f64().unwrap();
+        jobs.each_ref().map(nodes)
+    });
+    let [anns, bobs] = [0, 1].map(|user| after[user] - before[user]);
+    assert!((0.4..0.6).contains(&(anns / (anns + bobs))), "{anns} nodes, and {bobs}");
 }

@@ -243,6 +243,16 @@ pub const CLAIMS_PER_DRAW: usize = 8;
 pub const MOST_HOLDERS_CALLED: usize = 32;
 /// How many peers a job must be short of its share before one joins it. Over a half, or one would go to and fro.
 pub const LEAST_SHARE_GAP: f64 = 0.6;
+/// Below that gap a peer takes a search up beside its own, if that has so many times the other's threads for its weight.
+pub const WEALTH_TO_SHARE: f64 = 1.2;
+/// It goes on sharing down to this, or every stale claim would send the work to and fro.
+pub const WEALTH_TO_GO_ON_SHARING: f64 = 1.1;
+/// A job that is a tenth richer than its neighbour has by then lost all but a twentieth of what it had there.
+pub const DIVISION_ROUNDS: usize = 32;
+/// This peer's place among a division's machines. It is the first, and so need not be looked for.
+pub const HERE: usize = 0;
+/// Work that a peer holds never stands quite still, and no presolve pauses to lend less.
+pub const LEAST_PART_HERE: f64 = 0.05;
 /// A job may be too small for its share, so the whole fleet must not ask for it at once.
 pub const THIEVES_PER_HOLDER: f64 = 8.0;
 /// Where some job must run alone, a heavy one has at most so many slices for each of a light one's, so that all get on.

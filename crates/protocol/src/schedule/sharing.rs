@@ -1,17 +1,21 @@
 //! How jobs share the fleet by weight, without a scheduler.
 //!
 //! Once a beat a busy peer compares its job with one other, and with some chance steals from the one that has too
-//! few peers. That leaves it with more jobs than threads, so it passes the richer job's work to a peer that has
-//! that job anyway. A search with one holder can spare no peer, and may be due less than two, so there a peer shares its threads.
+//! few threads. If that leaves it with more jobs than threads, it passes the richer job's work to a peer that has
+//! that job anyway. Where less than a whole peer should move, it shares its threads between the two.
 //! A presolve's machine and its helpers are taken from the searches at once, since they cannot wait for the luck of the draw.
 
 use super::Pool;
+use super::pool::division::Division;
 use super::thief::{ask, claimant, readiness};
 use super::victim::give;
 use crate::PeerId;
 use crate::base::message::Motive;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{LARGEST_GIFT, LEAST_SHARE_GAP, SEARCHERS_PER_HELPER, THIEVES_PER_HOLDER};
+use crate::base::tuning::{
+    LARGEST_GIFT, LEAST_SHARE_GAP, SEARCHERS_PER_HELPER, THIEVES_PER_HOLDER, WEALTH_TO_GO_ON_SHARING,
+    WEALTH_TO_SHARE,
+};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use rand::Rng;
@@ -20,25 +24,22 @@ use search::mix;
 use std::time::Duration;
 
 pub fn share_fleet(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    let has_rivals = jobs.running().nth(1).is_some();
-    jobs.for_each_running(|job| {
-        let holders = if has_rivals && job.search().is_some() { job.holders(out) } else { 0 };
-        job.hints.other_holders = holders.saturating_sub(usize::from(pool.holds(job.id)));
-    });
+    let division = jobs.running().nth(1).map(|_| Division::new(pool, jobs, overlay, out));
+    let portions = division.as_ref().map(Division::portions).unwrap_or_default();
+    jobs.for_each_running(|job| job.hints.portion = portions.get(&job.id).copied().unwrap_or_default());
     leave_searches_for_root(pool, jobs, overlay, out);
-    if pool.free_threads(out) == 0 && !pool.is_leaving() {
+    if let Some(division) = division.filter(|_| pool.free_threads(out) == 0 && !pool.is_leaving()) {
         join_poorer_job(pool, jobs, overlay, out);
-        shed_richest_job(pool, jobs, overlay, out);
+        shed_a_job(division, pool, jobs, overlay, out);
     }
 }
 
 /// A search can use any number of peers, however hopeless it is, and would leave none to help with a root.
 fn leave_searches_for_root(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
     let is_rich = place_among_helpers(pool, jobs, overlay, out).is_some_and(|(root, place)| {
-        let searchers =
-            searches(jobs).map(|job| job.holders(out)).sum::<usize>().min(live_peers(overlay, out));
+        let searching: f64 = searches(jobs).map(|job| job.hints.portion.threads()).sum();
         let weight: f64 = searches(jobs).map(Job::weight).sum();
-        searchers as f64 * root.weight() > SEARCHERS_PER_HELPER * place as f64 * weight
+        searching.round() * root.weight() > SEARCHERS_PER_HELPER * place as f64 * weight
     });
     jobs.for_each_running(|job| {
         job.hints.is_left_to_others = is_rich && job.search().is_some();
@@ -58,8 +59,8 @@ fn live_peers(overlay: &Overlay, out: &Outbox) -> usize {
     overlay.roster.all().filter(|member| detector.is_alive(member)).count().max(1)
 }
 
-/// The root that this peer holds or is asked to help with, and about how many of the fleet would have to go for it to be
-/// among them.
+/// The root that this peer holds or is asked to help with, and about how many of the fleet's threads would have to go for
+/// its own to be among them. Each site's last peers go first.
 fn place_among_helpers<'a>(
     pool: &Pool,
     jobs: &'a Jobs,
@@ -71,11 +72,13 @@ fn place_among_helpers<'a>(
         .find(|job| job.search().is_none() && job.hints.was_invited_within(out.timing.silence(), out))
     {
         let from_last = overlay.usable(out.me().site).len().saturating_sub(overlay.place()).max(1);
-        return Some((root, from_last * usize::from(out.config().sites)));
+        let gone = (0..out.config().sites)
+            .flat_map(|site| overlay.whole_site(site, out).into_iter().rev().take(from_last));
+        return Some((root, gone.filter_map(|peer| overlay.roster.get(peer)).map(|one| one.threads()).sum()));
     }
     let roots = || jobs.running().filter(|job| job.search().is_none());
     let own = roots().find(|job| pool.holds(job.id) && job.hints.service.is_long(out) && job.is_ready())?;
-    Some((own, roots().count()))
+    Some((own, roots().count() * out.threads()))
 }
 
 fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
@@ -83,18 +86,22 @@ fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox
         jobs.running().filter(|job| job.is_worth_asking_about() && !pool.holds(job.id)).collect();
     let Ok(&job) = lacking.choose_weighted(&mut out.rng, |job| job.weight()) else { return };
     // Only the poorest job held here counts, or every peer would come to hold every job.
-    let Some(&held) = held_by_wealth(pool, jobs, out).first() else { return };
-    let (mine, theirs) = (held.holders(out) as f64, job.holders(out) as f64);
+    let wealth = |job: &Job| job.hints.portion.threads() / job.weight();
+    let Some(held) = held(pool, jobs).min_by(|a, b| wealth(a).total_cmp(&wealth(b))) else { return };
+    // In peers of this one's size.
+    let [mine, theirs] = [held, job].map(|job| job.hints.portion.threads() / out.threads().max(1) as f64);
     let peers_to_move = (mine * job.weight() - theirs * held.weight()) / (job.weight() + held.weight());
     // The counts are beats old, so shares would swing if the whole gap were closed at each. The nearer the job is to
     // its share, the less of the gap moves.
     let part_missing = peers_to_move / (peers_to_move + theirs);
-    let movers = (peers_to_move * part_missing).max(peers_to_move.min(1.0)).min(theirs * THIEVES_PER_HOLDER);
-    let chance = if peers_to_move > LEAST_SHARE_GAP && mine > 1.0 {
-        Some(movers / mine)
+    let movers = (peers_to_move * part_missing).max(peers_to_move.min(1.0));
+    let most_thieves = job.holders(out) as f64 * THIEVES_PER_HOLDER;
+    let chance = if peers_to_move > LEAST_SHARE_GAP && held.holders(out) > 1 {
+        Some(movers.min(most_thieves) / mine)
     } else {
-        let few = || theirs * THIEVES_PER_HOLDER / live_peers(overlay, out) as f64;
-        has_time_for(job, pool, jobs, overlay, out).then(few)
+        let may_share = job.search().is_some() && !pool.has_presolve(jobs, out);
+        let few = || (most_thieves / live_peers(overlay, out) as f64).min(LEAST_SHARE_GAP / mine);
+        (may_share && wealth(held) > WEALTH_TO_SHARE * wealth(job)).then(few)
     };
     if chance.is_some_and(|chance| out.rng.random_bool(chance.min(1.0)))
         && let Some(victim) = other_holder(job, overlay, out)
@@ -103,46 +110,31 @@ fn join_poorer_job(pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox
     }
 }
 
-/// A search lays equal parts of its weight on its holders, so each has its share once all peers bear the same. This one
-/// has time if its part of `job` brings it nearer to that.
-fn has_time_for(job: &Job, pool: &Pool, jobs: &Jobs, overlay: &Overlay, out: &Outbox) -> bool {
-    // Where both sides have several holders, whole peers move instead.
-    let has_one_holder = |one: &Job| match one.id == job.id {
-        true => one.hints.other_holders == 1,
-        false => one.hints.other_holders == 0 && pool.holds(one.id),
+/// Gives up the one that depends least on this peer, unless that would leave it the poorest.
+fn shed_a_job(division: Division, pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    let part = |job: &Job| job.hints.portion.here / job.hints.portion.threads().max(f64::EPSILON);
+    let Some(spare) = held(pool, jobs).min_by(|a, b| part(a).total_cmp(&part(b))) else { return };
+    let is_needed = || {
+        let portions = division.without(spare.id).portions();
+        let wealth = |job: &Job| portions.get(&job.id).map_or(0.0, |it| it.threads()) / job.weight();
+        held(pool, jobs)
+            .all(|job| job.id == spare.id || wealth(job) > WEALTH_TO_GO_ON_SHARING * wealth(spare))
     };
-    if !searches(jobs).any(has_one_holder) {
-        return false;
-    }
-    let part = |job: &Job| job.weight() / (1 + job.hints.other_holders) as f64;
-    let borne: f64 = searches(jobs).filter(|held| held.id != job.id && pool.holds(held.id)).map(part).sum();
-    let even = searches(jobs).map(Job::weight).sum::<f64>() / live_peers(overlay, out) as f64;
-    job.search().is_some() && !pool.has_presolve(jobs, out) && borne + LEAST_SHARE_GAP * part(job) < even
-}
-
-fn shed_richest_job(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-    let held = held_by_wealth(pool, jobs, out);
-    let Some(&richest) = held.last().filter(|_| held.len() > out.threads()) else { return };
     // Work goes only one way between two peers, or those that beat in step would swap it before its turn had come.
-    let order = |peer: PeerId| mix(richest.id.short() ^ peer.rank());
-    if pool.workers_on(richest.id) == 0
-        && !has_time_for(richest, pool, jobs, overlay, out)
-        && let Some(receiver) = other_holder(richest, overlay, out)
+    let order = |peer: PeerId| mix(spare.id.short() ^ peer.rank());
+    if held(pool, jobs).count() > out.threads()
+        && pool.workers_on(spare.id) == 0
+        && let Some(receiver) = other_holder(spare, overlay, out)
         && order(receiver) < order(out.me())
-        && let Some(job) = jobs.wake(richest.id)
+        && !is_needed()
+        && let Some(job) = jobs.wake(spare.id)
     {
         give(receiver, job, LARGEST_GIFT, pool, out);
     }
 }
 
-/// Poorest first. This peer counts as half a holder, as in [`LEAST_SHARE_GAP`], or it would shed a light job that it had
-/// rightly just joined.
-fn held_by_wealth<'a>(pool: &Pool, jobs: &'a Jobs, out: &Outbox) -> Vec<&'a Job> {
-    let held = jobs.running().filter(|job| pool.holds(job.id));
-    let mut held: Vec<(f64, &Job)> =
-        held.map(|job| ((job.holders(out) as f64 - 0.5) / job.weight(), job)).collect();
-    held.sort_by(|a, b| a.0.total_cmp(&b.0));
-    held.into_iter().map(|(_, job)| job).collect()
+fn held<'a>(pool: &Pool, jobs: &'a Jobs) -> impl Iterator<Item = &'a Job> {
+    jobs.running().filter(|job| pool.holds(job.id))
 }
 
 fn other_holder(job: &Job, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {

@@ -13,7 +13,14 @@ use search::{Ledger, Standing, Trie};
 
 pub fn totals(job: &Job, out: &Outbox) -> Totals {
     let Standing { lower_bound, nodes, .. } = job.standing();
-    Totals { lower_bound, nodes, holders: job.holders(out) as u32 }
+    let threads = (100.0 * job.hints.portion.threads()).ceil() as u32;
+    Totals {
+        lower_bound,
+        nodes,
+        holders: job.holders(out) as u32,
+        threads,
+        pull: (100.0 * job.hints.portion.pull) as i16,
+    }
 }
 
 /// Each part of the plan, with its ledger and its claims.

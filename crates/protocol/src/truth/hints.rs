@@ -5,7 +5,7 @@ use crate::base::claims::Claims;
 use crate::base::holder::Holder;
 use crate::base::message::Subtree;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::TURN_PER_LOSS;
+use crate::base::tuning::{LEAST_PART_HERE, TURN_PER_LOSS};
 use crate::base::verdict::Mark;
 use crate::{PeerId, Time};
 use search::outlook::{Forecast, Share};
@@ -24,8 +24,8 @@ pub struct Hints {
     is_urgent: bool,
     is_disturbed: bool,
     pub service: Service,
-    /// How many other peers held some of its search at the last beat.
-    pub other_holders: usize,
+    /// As of the last beat. It is blank unless other jobs are running too.
+    pub portion: Portion,
     /// When this peer last took its presolve back from a rival.
     pub reclaimed: Time,
     /// Whether this peer has ever claimed any of it.
@@ -56,6 +56,28 @@ pub struct Hints {
     pub ended_at: Option<(PeerId, Mark)>,
     /// A peer has said that it is cancelled or forgotten, and the keepers are being asked whether to believe that one.
     pub has_order: bool,
+}
+
+/// The threads that a job gets.
+#[derive(Clone, Copy, Default)]
+pub struct Portion {
+    pub here: f64,
+    pub elsewhere: f64,
+    /// The logarithm of its part of any machine that it shares, but for a factor that is the same for all jobs there.
+    pub pull: f64,
+}
+
+impl Portion {
+    pub fn threads(self) -> f64 {
+        self.here + self.elsewhere
+    }
+
+    /// How much of the job's weight lies on this peer. Work that has come since the beat may use all of it.
+    pub fn part_here(self, out: &Outbox) -> f64 {
+        let part = |threads: f64| threads / (threads + self.elsewhere);
+        let most = part(out.threads().max(1) as f64);
+        if self.here > 0.0 { part(self.here).max(LEAST_PART_HERE * most) } else { most }
+    }
 }
 
 /// The time that a job has had of this peer's workers.

@@ -148,7 +148,7 @@ impl Search {
 
     /// For a peer that is no longer a leaf. No relay will correct that count, and it now sees the claims itself.
     pub fn forget_holders(&mut self) {
-        self.totals.holders = 0;
+        (self.totals.holders, self.totals.threads) = (0, 0);
     }
 
     pub fn set_totals(&mut self, totals: Totals) {

@@ -83,9 +83,7 @@ fn a_shared_presolve_gets_its_users_half_beside_anothers_batch() {
 
 #[test]
 fn so_it_does_in_uneven_sites() {
-    known::fails("a-batch-of-maps-takes-another-users-helpers", "it has too few machines", || {
-        gets_its_half_beside_a_batch(3, 1);
-    });
+    gets_its_half_beside_a_batch(3, 1);
 }
 
 #[test]

@@ -53,6 +53,7 @@ mod thin_links;
 mod tiles;
 mod transcripts;
 mod turns;
+mod unequal_machines;
 mod uploading;
 mod wiping;
 

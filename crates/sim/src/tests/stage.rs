@@ -29,9 +29,17 @@ pub struct Stage {
 impl Stage {
     /// Peers of one thread, which have met.
     pub fn new(sites: Site, peers_per_site: usize, node_time: Duration, subjects: Vec<Subject>) -> Self {
-        let mut world = World::new(steady(sites, node_time), Library::new(subjects), Dice::new(1));
-        let homes = (0..sites).flat_map(|site| std::iter::repeat_n(site, peers_per_site));
-        let mut ranked: Vec<usize> = homes.map(|site| world.add_machine(site, 1, vec![0])).collect();
+        Self::of_shape(&vec![&vec![1; peers_per_site][..]; sites.into()], node_time, subjects)
+    }
+
+    /// The same with the threads of each machine of each site.
+    pub fn of_shape(sites: &[&[usize]], node_time: Duration, subjects: Vec<Subject>) -> Self {
+        let mut world =
+            World::new(steady(sites.len() as Site, node_time), Library::new(subjects), Dice::new(1));
+        let machines =
+            (0..).zip(sites).flat_map(|(site, all)| all.iter().map(move |&threads| (site, threads)));
+        let mut ranked =
+            Vec::from_iter(machines.map(|(site, threads)| world.add_machine(site, threads, vec![0])));
         ranked.iter().for_each(|&machine| world.boot(machine));
         ranked.sort_by_key(|&machine| (world.machines[machine].id.site, world.machines[machine].id.rank()));
         let mut stage = Self { world, ranked, log: Vec::new(), ticket: None };

@@ -82,4 +82,18 @@ pub struct Totals {
     pub lower_bound: Cost,
     pub nodes: u64,
     pub holders: u32,
+    /// In hundredths, of those that the job gets. 0 if no other job is running.
+    pub threads: u32,
+    /// In hundredths too, of the logarithm of its part of any machine that it shares.
+    pub pull: i16,
+}
+
+impl Totals {
+    pub fn pull(self) -> f64 {
+        f64::from(self.pull) / 100.0
+    }
+
+    pub fn threads(self) -> f64 {
+        f64::from(self.threads) / 100.0
+    }
 }

@@ -237,11 +237,14 @@ impl Pool {
         // A job that is drawn earlier takes the threads of later ones, as their tasks end.
         let is_errand =
             |slot: &Slot| slot.is_active() && slot.task.errand().is_some_and(|it| it.planner != out.me());
-        let mut left = (self.free_threads(out) + self.workers.count(is_errand))
+        let for_errands = (self.free_threads(out) + self.workers.count(is_errand))
             .saturating_sub(self.threads_in_pools(None));
+        let mut left = for_errands;
         for key @ (id, planner) in self.planners_by_draw(jobs, out) {
             let job = jobs.get(id).filter(|job| self.may_run_tasks(job, jobs));
             let threads = job.map_or(0, |job| {
+                // Those that borrow take turns, so each needs tasks at hand.
+                let left = if self.borrowing.contains(&id) { for_errands } else { left };
                 (left + self.threads_to_lend(job, jobs, out)).max(self.due_beside_searches(job, jobs, out))
             });
             let Some(errands) = self.exchange.errands.get_mut(&key) else { continue };
@@ -264,7 +267,10 @@ impl Pool {
         };
         let mut keys = Vec::from_iter(self.exchange.errands.keys().copied().filter(|key| key.1 != out.me()));
         keys.sort_by(|a, b| wait(a).total_cmp(&wait(b)));
-        keys.sort_by_key(|(id, _)| !self.borrowing.contains(id));
+        keys.sort_by_key(|(id, _)| {
+            let borrower = jobs.get(*id).filter(|_| self.borrowing.contains(id));
+            (borrower.is_none(), borrower.map(|job| self.place(job, 0, out)))
+        });
         keys
     }
 

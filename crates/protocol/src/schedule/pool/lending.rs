@@ -6,28 +6,24 @@ use super::Pool;
 use super::task::Task;
 use super::workers::{Slot, State};
 use crate::base::outbox::Outbox;
-use crate::overlay::Overlay;
+use crate::base::tuning::LEAST_PART_HERE;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Order};
 
-/// A peer knows only its own site, and takes all others to be like itself.
-pub(super) fn fleet_size(overlay: &Overlay, out: &Outbox) -> usize {
-    overlay.usable(out.me().site).len() * usize::from(out.config().sites)
-}
-
 impl Pool {
-    /// The shares here of the jobs whose planners ask for help, beside these others. Each gets the rest from the other peers.
-    pub(super) fn borrowers(
-        &self,
-        shares: &[(JobId, f64)],
-        jobs: &Jobs,
-        overlay: &Overlay,
-        out: &Outbox,
-    ) -> Vec<(JobId, f64)> {
+    /// The jobs whose planners do so, and whose tasks this peer may run.
+    pub(super) fn asking_for_help<'a>(&self, jobs: &'a Jobs) -> Vec<&'a Job> {
         let asking = self.exchange.errands.keys().filter_map(|&(job, _)| jobs.get(job));
         let mut asking =
             Vec::from_iter(asking.filter(|job| !self.holds(job.id) && self.may_run_tasks(job, jobs)));
         asking.dedup_by_key(|job| job.id);
+        asking
+    }
+
+    /// The shares here of those that the [division](super::division) gives some of this peer, beside these others.
+    pub(super) fn borrowers(&self, shares: &[(JobId, f64)], jobs: &Jobs, out: &Outbox) -> Vec<(JobId, f64)> {
+        let mut asking = self.asking_for_help(jobs);
+        asking.retain(|job| job.hints.portion.here > LEAST_PART_HERE * out.threads() as f64);
         if asking.is_empty() {
             return Vec::new();
         }
@@ -37,14 +33,10 @@ impl Pool {
             jobs.get(job).filter(|job| job.search().is_none() && is_here).map(|job| (job, share))
         };
         // The weights decide, though a presolve has more against the others here while it is new.
-        let (presolves, share, weight) = (shares.iter().filter_map(presolve))
-            .fold((0, 0.0, 0.0), |sum, (job, share)| (sum.0 + 1, sum.1 + share, sum.2 + job.weight()));
-        let (peers, all) = (fleet_size(overlay, out) as f64, jobs.running().map(Job::weight).sum::<f64>());
-        // Those that are due this whole machine lend none of it.
-        asking.retain(|job| presolves > 0 && peers * weight < all && peers * job.weight() >= 2.0 * all);
-        // A presolve is charged as one worker, however many threads it has.
-        let threads = (out.threads() / presolves.max(1)).max(1) as f64;
-        asking.into_iter().map(|job| (job.id, threads * share / weight * job.weight() / peers)).collect()
+        let (share, kept) = (shares.iter().filter_map(presolve))
+            .fold((0.0, 0.0), |sum, (job, share)| (sum.0 + share, sum.1 + job.hints.portion.here));
+        asking.retain(|_| kept > 0.0);
+        asking.into_iter().map(|job| (job.id, share / kept * job.hints.portion.here)).collect()
     }
 
     /// Whether it is the turn of this job's tasks, rather than of that presolve.

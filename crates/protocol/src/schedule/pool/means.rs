@@ -1,7 +1,7 @@
 //! How many threads a presolve may count on, here and elsewhere. A root can outlast the jobs that it began beside.
 
 use super::Pool;
-use super::lending::fleet_size;
+use super::division::threads_elsewhere;
 use super::task::Task;
 use super::workers::Slot;
 use crate::base::outbox::Outbox;
@@ -24,8 +24,7 @@ impl Pool {
         let unplanned: f64 = held().filter(|job| job.search().is_none()).map(Job::weight).sum();
         let searches = held().filter(|job| job.search().is_some());
         let taken: usize = searches.map(|job| self.workers_on(job.id) + self.queue.len_of(job.id)).sum();
-        let fleet = fleet_size(overlay, out);
-        let helpers = fleet.saturating_sub(1) * out.threads() / jobs.running().count().max(1);
+        let helpers = threads_elsewhere(overlay, out) / jobs.running().count().max(1);
         move |job, out| {
             let due = out.threads() as f64 * job.weight() / all;
             let left = out.threads().saturating_sub(taken) as f64 * job.weight() / unplanned;

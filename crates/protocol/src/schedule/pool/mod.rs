@@ -4,6 +4,7 @@
 //! `scheduler`, and which job holds memory in `rooms`. Both go by the `shares`, through a `fair_queue`.
 
 mod blame;
+pub mod division;
 mod exchanging;
 mod fair_queue;
 mod lending;

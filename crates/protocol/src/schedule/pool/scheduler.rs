@@ -38,7 +38,14 @@ impl Pool {
     pub(super) fn charge(&mut self, jobs: &mut Jobs, out: &Outbox) {
         for slot in self.workers.iter().filter(|slot| !slot.is_dismissed()) {
             let time = out.since(self.charged.max(slot.since));
-            self.turns.charge(slot.job, time);
+            // Tasks pay for each thread, so a presolve that takes turns with them pays for its pool.
+            let pool = match slot.task {
+                Task::Presolve { means, .. } if !self.borrowing.is_empty() => {
+                    means.threads.saturating_sub(self.workers_on(slot.job).max(1))
+                }
+                _ => 0,
+            };
+            self.turns.charge(slot.job, time * (1 + pool as u32));
             // A peer that runs is here at every beat. A frozen one has done no work.
             let time = time.min(out.timing.silence());
             jobs.hints_mut(slot.job).into_iter().for_each(|hints| hints.service.add(time));
@@ -46,7 +53,7 @@ impl Pool {
         self.charged = out.now();
     }
 
-    fn line_up(&mut self, jobs: &Jobs, overlay: &Overlay, out: &Outbox) {
+    fn line_up(&mut self, jobs: &Jobs, out: &Outbox) {
         let has_work = |job: &Job| {
             self.queue.len_of(job.id) > 0
                 || self.workers.any(|slot| slot.job == job.id && !slot.is_dismissed())
@@ -63,14 +70,15 @@ impl Pool {
         let mut shares = shares(able, &shut_out, out);
         // A search gets the rest of its share from its other holders.
         for (job, share) in &mut shares {
-            *share /= 1.0 + jobs.get(*job).map_or(0, |job| job.hints.other_holders) as f64;
+            let search = jobs.get(*job).filter(|job| job.search().is_some());
+            *share *= search.map_or(1.0, |job| job.hints.portion.part_here(out));
         }
         // Others wait for the place of a job on trial, so it keeps up with any.
         let largest = shares.iter().map(|&(_, share)| share).fold(0.0, f64::max);
         let is_on_trial =
             |job: &Job| job.is_in_work() && !is_tried(job, out) && !self.rooms.tenants.contains_key(&job.id);
         shares.iter_mut().filter(|it| jobs.get(it.0).is_some_and(is_on_trial)).for_each(|it| it.1 = largest);
-        let borrowers = self.borrowers(&shares, jobs, overlay, out);
+        let borrowers = self.borrowers(&shares, jobs, out);
         self.borrowing = borrowers.iter().map(|&(job, _)| job).collect();
         shares.retain(|(job, _)| !self.borrowing.contains(job));
         shares.extend(borrowers);
@@ -108,7 +116,7 @@ impl Pool {
 impl Pool {
     /// Puts queued work on threads, and makes more of it if threads are free.
     pub fn schedule(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-        self.line_up(jobs, overlay, out);
+        self.line_up(jobs, out);
         self.start_tasks(false, jobs, out);
         while !self.is_leaving
             && let Some(job) = self.next_job(jobs, out)
