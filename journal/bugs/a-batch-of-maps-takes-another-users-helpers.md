@@ -8,7 +8,8 @@ Class 5. Fixed. Found by the outside test of the core.
 The first fix took every site to be as large as the peer's own, so each map seemed due a whole machine. And of two jobs that borrowed at one helper, the first by the draw took all.
 
 **Fix.** The tasks of a job that is due more than its planner has join each helper's fair queue, with what [the division](../dividing-threads.md) gives them there. A presolve pauses for their turns, and keeps what it has in memory (`pool/lending.rs`).
-Those that borrow go by that queue among themselves too.
+Those that borrow go by that queue among themselves too. The real peers in uneven sites then gave it 0.93 of its due, and 0.64 on cores that were overloaded.
+On large machines it [still falls short](a-map-borrows-too-little-of-a-large-machine.md).
 
 **Tried.** The turns alone. Between two of the job's tasks, the paused presolve or its own tasks took the thread back. So it is kept free for 0.1 s. An earlier mend for uneven sites gave the other user 6 of 8 machines in its one run.
 

@@ -6,7 +6,8 @@ Class 5. Fixed. Found by the outside test of the core.
 
 **Cause.** Every rule that moves work between jobs counted peers, and took each to be as large as itself.
 
-**Fix.** All of them go by one [division of the threads](../dividing-threads.md) (`pool/division.rs`).
+**Fix.** All of them go by one [division of the threads](../dividing-threads.md) (`pool/division.rs`). On real peers of three shapes a search then had 1.01 to 1.02 of its due, where it had 0.91 to 1.04.
+A map [still falls short](a-map-borrows-too-little-of-a-large-machine.md).
 
 **Test.** sim: `unequal_machines`. End to end: `two_users_get_equal_parts_of_machines_of_unequal_size`.
 
