@@ -180,6 +180,7 @@ Read these five first:
 | [simulator](simulator.md) | Seeds, planted flaws, the model check, fuzzing, and the recorded campaign |
 | [judging-histories](judging-histories.md) | Holding what clients saw against the promises |
 | [planted-thieves](planted-thieves.md) | Whether the tests of a stolen machine can fail |
+| [limits-or-bugs](limits-or-bugs.md) | Which limits of 0.4 stood in for bugs, and why the others stay |
 | [replaced-tests](replaced-tests.md) | Fault tests that were wrong, and whether their replacements are as strict |
 | [planted-optimum](planted-optimum.md) | A false alarm, and the synthetic tree that cannot raise it |
 | [weighing-nodes](weighing-nodes.md) | Throughput is counted in work, since a graph's nodes grow dearer with no fault |
