@@ -17,6 +17,7 @@ use peer::answer::{outline, with_edges};
 use peer::loader::{JobSettings, Loaded, fall_back_on_start, gap_ppm};
 use protocol::{Found, JobView};
 use search::{ArchiveError, Failure};
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -127,7 +128,10 @@ pub(super) fn prove(
     let settings = settings.for_file(&input.loaded, maps::brief_notes(&input.bytes));
     let job = Job { id: hash.to_hex()[..32].to_owned(), input, settings, stop, run };
     let solved = job.solve(args, draft.as_ref(), &mut saves);
-    let mut answer = job.conclude(solved.as_ref().err(), saves.elapsed());
+    let mut answer = match &solved {
+        Ok(ending) => job.conclude(ending.view.clone(), None),
+        Err(failure) => job.conclude(job.view(saves.elapsed()), Some(failure)),
+    };
     let lacks_certificate = solved.as_ref().is_ok_and(|ending| ending.lacks_certificate);
     if lacks_certificate {
         answer.assurance = Assurance::Verify;
@@ -170,6 +174,8 @@ struct Job {
 }
 
 struct Ending {
+    /// From before the last save. A worker that is slow to stop may report more, which is not saved and so not shown.
+    view: JobView,
     /// Continuing could add nothing.
     is_done: bool,
     lacks_certificate: bool,
@@ -190,24 +196,30 @@ impl Job {
                     None => {}
                 }
                 if self.run.has_solution() {
-                    self.stop.rehearse(|| self.conclude(None, Duration::ZERO));
+                    self.stop.rehearse(|| self.conclude(self.view(Duration::ZERO), None));
                 }
                 !self.stop.is_due()
             })
             .inspect_err(|failure| self.stop.look_into(failure, args.threads.count()))?;
         drop(line);
-        let preamble = self.run.preamble(&|| !self.stop.is_due())?;
+        // What is lost of a certificate may take as long as the search did.
+        let saving = RefCell::new(&mut *saves);
+        let preamble = self.run.preamble(&|| {
+            saving.borrow_mut().save_if_due(&self.run);
+            !self.stop.is_due()
+        })?;
         let was_cut_short =
             draft.is_some_and(|draft| preamble.is_none() && draft.archive.trouble().is_none());
         let error = draft.and_then(|draft| draft.finish(preamble).err());
         error.iter().for_each(|error| eprintln!("no certificate: {error:#}"));
+        let view = self.view(saves.elapsed());
         // A proof that is over its limit is not left on the disk.
-        let is_done = self.outline(&self.view(saves.elapsed())).status.is_proved()
+        let is_done = self.outline(&view).status.is_proved()
             && error.as_ref().is_none_or(|error| matches!(error.downcast_ref(), Some(ArchiveError::Full(_))));
         if !is_done {
             saves.save(&self.run);
         }
-        Ok(Ending { is_done, lacks_certificate: error.is_some(), was_cut_short })
+        Ok(Ending { view, is_done, lacks_certificate: error.is_some(), was_cut_short })
     }
 
     /// With the time of all the processes that this one continues.
@@ -233,8 +245,7 @@ impl Job {
     }
 
     /// A failure costs the bounds. The best tree is checked against the file by itself, and still stands.
-    fn conclude(&self, failure: Option<&Failure>, elapsed: Duration) -> Answer {
-        let mut view = self.view(elapsed);
+    fn conclude(&self, mut view: JobView, failure: Option<&Failure>) -> Answer {
         if failure.is_some() {
             (view.lower_bound, view.nodes) = (0, 0);
         }

@@ -1,6 +1,8 @@
 //! Continuing a local solve after a stop or a crash.
 
-use crate::certificates::{BY_LONG_SEARCH, BY_SEARCH, hypercube, hypercube_costing};
+use crate::certificates::{
+    BY_LONG_SEARCH, BY_SEARCH, UNEVEN_OPTIMUM, hypercube, hypercube_costing, uneven_hypercube,
+};
 use crate::harness::{Desk, ENDLESS, Ran, eventually};
 use crate::solve::PATH_OF_THREE;
 use rustix::process::{Pid, Signal, kill_process};
@@ -290,4 +292,67 @@ fn a_crash_takes_back_no_tree_or_bound_that_was_shown() {
         solve(&desk, "--resume --time-limit 0.001").complains(3, "continuing the saved run").answer();
     assert!(resumed["cost"].as_u64().unwrap() <= shown["cost"].as_u64().unwrap(), "{shown} {resumed}");
     assert!(resumed["lower_bound"].as_u64() >= shown["lower_bound"].as_u64(), "{shown} {resumed}");
+}
+
+/// A node outlasts the patience of a stop, so its worker reports a better tree while the last save is being written.
+#[test]
+fn a_stopped_run_shows_nothing_that_it_has_not_saved() {
+    let desk = desk_with("SYNTHETIC nodes=201 seed=1 pace_us=1000000 lures=200 lean=16");
+    desk.write("sick.c", include_str!("sick_machine.c"));
+    let mut compile = std::process::Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "sick.so", "sick.c", "-ldl"]).current_dir(desk.path(""));
+    assert!(compile.status().unwrap().success());
+    for millis in [1400, 2400, 3400] {
+        let flags = format!("--save-dir data-0/{millis}");
+        let mut command = desk.command(&format!("{SOLVE} {flags}"));
+        command.env("LD_PRELOAD", desk.path("sick.so")).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let child = command.spawn().unwrap();
+        sleep(Duration::from_millis(millis));
+        eventually("a save", || desk.path(format!("data-0/{millis}")).exists());
+        desk.write("disk-hangs", "");
+        kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+        sleep(Duration::from_millis(1500));
+        fs::remove_file(desk.path("disk-hangs")).unwrap();
+        let shown = Ran::from(child.wait_with_output().unwrap()).exits(3);
+        let resumed = solve(&desk, &format!("{flags} --resume --gap 1")).complains(3, "continuing");
+        assert!(cost(&resumed) <= cost(&shown), "{} after {}", resumed.stdout, shown.stdout);
+    }
+}
+
+#[test]
+fn a_kill_does_not_cost_the_search_for_a_certificates_lost_part() {
+    let desk = desk_with(&uneven_hypercube());
+    let flags = format!("{BY_LONG_SEARCH} --resume --certificate proof");
+    std::os::unix::fs::symlink("/dev/full", desk.path("full")).unwrap();
+    solve(&desk, &format!("{BY_LONG_SEARCH} --certificate full")).exits(2);
+    let folder = folders(&desk).remove(0);
+    fs::remove_file(fs::read_link(folder.join("fragments")).unwrap()).unwrap();
+    let proved = || fs::metadata(folder.join("fragments")).map_or(0, |file| file.len());
+    let saved = || fs::metadata(folder.join("state")).and_then(|file| file.modified()).ok();
+
+    // It stands still until a save is due, and then gets a moment at a time, however fast the solver is.
+    let mut command = desk.command(&format!("solve job --threads 1 {flags}"));
+    let running = Running(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let signal = |signal| kill_process(Pid::from_child(&running.0), signal).unwrap();
+    let step_until = |what, holds: &dyn Fn() -> bool| {
+        eventually(what, || {
+            signal(Signal::CONT);
+            sleep(Duration::from_millis(10));
+            signal(Signal::STOP);
+            holds()
+        });
+    };
+    step_until("a part is proved again", &|| proved() > 0);
+    for _ in 0..2 {
+        let before = saved();
+        sleep(Duration::from_secs(2));
+        step_until("a save", &|| saved() != before);
+        assert!(saved().is_some(), "it ended without a save");
+    }
+    drop(running);
+    let resumed = solve(&desk, &flags).complains(0, "continuing");
+    assert!(!resumed.stderr.contains("lost or damaged"), "{}", resumed.stderr);
+    assert_eq!(cost(&resumed), UNEVEN_OPTIMUM);
+    desk.write("answer.json", resumed.stdout);
+    desk.run("check job answer.json --certificate proof").exits(0);
 }
