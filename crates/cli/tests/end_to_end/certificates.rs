@@ -186,21 +186,40 @@ fn a_forgotten_job_takes_its_certificate_along() {
     });
 }
 
-#[test]
-fn a_forgotten_job_takes_along_the_job_that_a_dead_collector_left() {
-    let mut fleet = Fleet::of("abc");
+fn files(fleet: &Fleet) -> usize {
+    let names = fs::read_dir(fleet.desk.path("data-0")).unwrap().map(|file| file.unwrap().path());
+    names.filter(|name| name.extension().is_some_and(|kind| kind == "file")).count()
+}
+
+/// Its last peer collects the proof of this job, and has submitted the gaps.
+fn fleet_searching_gaps() -> (Fleet, String) {
+    let fleet = Fleet::of("abc");
     fleet.desk.write("job.stp", uneven_hypercube());
     let answer = fleet.ask(&format!("submit job.stp {BY_LONG_SEARCH} --certify --wait")).exits(0).answer();
     let job = answer["job"].as_str().unwrap();
     let shelves = (0..3).flat_map(|peer| fs::read_dir(fleet.desk.path(format!("data-{peer}/proofs/{job}"))));
-    let files = shelves.flatten().map(|file| file.unwrap().path());
-    files.filter(|file| file.extension().unwrap() != "0").for_each(|log| fs::remove_file(log).unwrap());
+    let shelved = shelves.flatten().map(|file| file.unwrap().path());
+    shelved.filter(|file| file.extension().unwrap() != "0").for_each(|log| fs::remove_file(log).unwrap());
     fleet.http(2, &format!("POST /v1/jobs/{job}/certificate"), b"");
-    let files = |fleet: &Fleet| {
-        let names = fs::read_dir(fleet.desk.path("data-0")).unwrap().map(|file| file.unwrap().path());
-        names.filter(|name| name.extension().is_some_and(|kind| kind == "file")).count()
-    };
     eventually("the gaps are a job", || files(&fleet) == 2);
+    (fleet, job.to_owned())
+}
+
+#[test]
+fn a_collector_that_ends_without_a_quorum_forgets_its_job_later() {
+    let (mut fleet, job) = fleet_searching_gaps();
+    (0..2).for_each(|peer| fleet.kill(peer));
+    eventually("the round is over", || fleet.desk.read("log-2").contains("proof's gaps"));
+    (0..2).for_each(|peer| fleet.start(peer));
+    eventually("only the proved job is left", || {
+        let (status, jobs) = fleet.http(0, "GET /v1/jobs", b"");
+        status == 200 && jobs.contains(&job) && !jobs.contains("gaps_of") && files(&fleet) == 1
+    });
+}
+
+#[test]
+fn a_forgotten_job_takes_along_the_job_that_a_dead_collector_left() {
+    let (mut fleet, job) = fleet_searching_gaps();
     fleet.kill(2);
     fleet.ask(&format!("forget {job}")).exits(0);
     eventually("no copy is left", || files(&fleet) == 0);

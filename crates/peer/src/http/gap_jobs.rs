@@ -10,7 +10,7 @@ use crate::host::Question;
 use crate::loader::JobSettings;
 use crate::proofs::Fleet;
 use api::{ErrorKind, job_name};
-use protocol::{Bytes, JobId, JobOptions, JobView, PeerId, Request, Status};
+use protocol::{BlobId, Bytes, JobId, JobOptions, JobView, PeerId, Request, Spec, Status};
 use search::Gaps;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,9 +33,21 @@ pub async fn forget_orphans(state: Arc<State>) {
     }
 }
 
-async fn dismiss(state: &State, job: JobId) {
-    _ = view(state, Request::Cancel { job }).await;
-    _ = view(state, Request::Forget { job }).await;
+/// Returns whether that is settled. If not, another try may succeed.
+async fn dismiss(state: &State, job: JobId) -> bool {
+    let cancelled = view(state, Request::Cancel { job }).await;
+    let forgotten = view(state, Request::Forget { job }).await;
+    let may_pass = |outcome: Outcome<JobView>| outcome.is_err_and(|it| it.0.kind == ErrorKind::Unavailable);
+    forgotten.is_ok() || !(may_pass(cancelled) || may_pass(forgotten))
+}
+
+/// A collector needs no quorum to finish, but its job goes only with one.
+async fn dismiss_later(state: Arc<State>, job: JobId) {
+    while let Ok(Some(_)) = state.question(|caller| Question::Options(job, caller)).await
+        && !dismiss(&state, job).await
+    {
+        tokio::time::sleep(BETWEEN_LOOKS).await;
+    }
 }
 
 /// The fleet, as the collector of one job's proof sees it.
@@ -79,7 +91,14 @@ impl GapJobs {
         let file =
             file.ok_or_else(|| ErrorKind::TooLarge.because("the file and its plan are too large together"))?;
         let ticket = self.runtime.block_on(ticket::or_fresh(&self.state, None))?.ticket;
-        Ok(self.ask(Request::Submit { ticket, options: self.options.clone(), file: file.into() })?.job)
+        let spec = Spec { ticket, options: self.options.clone(), file: BlobId::of(&file) };
+        let job = spec.id();
+        let reply =
+            self.ask(Request::Submit { ticket: spec.ticket, options: spec.options, file: file.into() });
+        // A submission that failed may still have become a job.
+        let view = reply.inspect_err(|_| drop(self.runtime.spawn(dismiss_later(self.state.clone(), job))))?;
+        debug_assert_eq!(view.job, job);
+        Ok(view.job)
     }
 }
 
@@ -111,6 +130,8 @@ impl Fleet for GapJobs {
     }
 
     fn dismiss(&self, job: JobId) {
-        self.runtime.block_on(dismiss(&self.state, job));
+        if !self.runtime.block_on(dismiss(&self.state, job)) {
+            self.runtime.spawn(dismiss_later(self.state.clone(), job));
+        }
     }
 }
