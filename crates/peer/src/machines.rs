@@ -94,6 +94,16 @@ impl Machines {
         entries.iter().filter_map(|(&identity, entry)| entry.standing.removed.map(|_| identity)).collect()
     }
 
+    /// Those that are off the list, though their disks may still hold all that they did.
+    pub fn removed_unwiped(&self) -> Entries {
+        let (mut removed, listed): (Entries, Entries) =
+            self.all().into_iter().partition(|(_, entry)| entry.standing.removed.is_some());
+        let places = listed.iter().map(|(&identity, entry)| (identity, entry.sighting.peer)).collect();
+        let is_replaced = is_replaced_by(&places, &listed);
+        removed.retain(|_, entry| !is_replaced(entry));
+        removed
+    }
+
     /// Of the standings, so that it changes only when the list does.
     pub fn digest(&self) -> [u8; 32] {
         let entries = lock(&self.entries);
@@ -163,23 +173,27 @@ impl Machines {
     }
 }
 
-/// A wiped machine returns with a new identity. It is known by its name, or else by its address, unless it has moved there.
 fn retire_the_replaced(entries: &mut Entries, alive: BTreeMap<Identity, PeerId>, now: u64) {
+    let is_replaced = is_replaced_by(&alive, entries);
+    for (_, entry) in entries.iter_mut().filter(|(identity, _)| !alive.contains_key(identity)) {
+        if entry.standing.removed.is_none() && is_replaced(entry) {
+            entry.standing.removed = Some(now);
+        }
+    }
+}
+
+/// A wiped machine returns with a new identity. It is known by its name, or else by its address, unless it has moved there.
+fn is_replaced_by(others: &BTreeMap<Identity, PeerId>, entries: &Entries) -> impl Fn(&Entry) -> bool + use<> {
     let name_of = |identity| Some(entries.get(identity)?.name()?.to_owned());
-    let names: HashSet<_> = alive.keys().filter_map(name_of).collect();
+    let names: HashSet<_> = others.keys().filter_map(name_of).collect();
     let first_place = |identity| entries.get(identity)?.standing.own_word.first_place;
-    let natives: HashSet<_> = alive
+    let natives: HashSet<_> = others
         .iter()
         .filter_map(|(identity, peer)| first_place(identity).filter(|first| first == peer))
         .collect();
-    for (_, entry) in entries.iter_mut().filter(|(identity, _)| !alive.contains_key(identity)) {
-        let is_replaced = || match entry.name() {
-            Some(name) => names.contains(name),
-            None => natives.contains(&entry.sighting.peer),
-        };
-        if entry.standing.removed.is_none() && is_replaced() {
-            entry.standing.removed = Some(now);
-        }
+    move |entry| match entry.name() {
+        Some(name) => names.contains(name),
+        None => natives.contains(&entry.sighting.peer),
     }
 }
 

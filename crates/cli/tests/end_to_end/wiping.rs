@@ -128,3 +128,19 @@ fn copies_of_all_disks_wait_for_no_machine_that_was_removed() {
     }
     eventually("the job is read", || fleet.http(0, &format!("GET /v1/jobs/{job}"), b"").0 == 200);
 }
+
+#[test]
+fn a_site_keeps_the_last_copy_of_a_file_though_its_machine_is_off_the_list() {
+    let mut fleet = Fleet::of("abc");
+    let job = fleet.submit(crate::solve::PATH_OF_THREE);
+    fleet.ask("may-wipe --site a --wait").exits(0);
+    fleet.ask("may-wipe --site c --wait").exits(0);
+    fleet.kill(2);
+    let remove = format!("peers remove {}", fleet.address(2));
+    eventually("it is removed", || fleet.ask(&remove).code == Some(0));
+    fleet.ask("may-wipe --site c --wait").exits(0);
+    (0..2).for_each(|peer| fleet.kill(peer));
+    (0..2).for_each(|peer| std::fs::remove_file(fleet.desk.path(format!("data-{peer}/{job}.file"))).unwrap());
+    (0..2).for_each(|peer| fleet.start(peer));
+    assert!(fleet.ask("may-wipe --site c").exits(4).answer()["reasons"].to_string().contains(&job));
+}

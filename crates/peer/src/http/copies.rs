@@ -79,9 +79,11 @@ async fn judge(state: &State, wanted: &WipeParameters) -> Outcome<Wipe> {
         words(&wanted.sites).any(|name| name == site)
             || machines.iter().any(|it| is(it, one.identity) || it.address == one.peer.address.to_string())
     };
+    let removed = silence_of_the_removed(state, wanted);
     let hazards_by = |inventory: &Inventory| {
         let silent = machines.iter().filter(|it| !inventory.heard().iter().any(|one| is(it, one.identity)));
-        inventory.hazards(is_going, silent.map(|it| Duration::from_secs(it.silent_seconds)).min())
+        inventory
+            .hazards(is_going, silent.map(|it| Duration::from_secs(it.silent_seconds)).chain(removed).min())
     };
     // Only a yes needs every byte read, and a refill should have the disks to itself.
     let (mut hazards, occasion, began) = (hazards_by(&inventory), rand::random(), Instant::now());
@@ -97,6 +99,14 @@ async fn judge(state: &State, wanted: &WipeParameters) -> Outcome<Wipe> {
     let reasons = Vec::from_iter(hazards.iter().map(Hazard::to_string));
     let machines = machines.into_iter().map(|machine| machine.name).collect();
     Ok(Wipe { may_wipe: reasons.is_empty(), machines, reasons })
+}
+
+/// A site's disks include those of machines that are off the list, and those count as down.
+fn silence_of_the_removed(state: &State, wanted: &WipeParameters) -> Option<Duration> {
+    let is_going = |site| words(&wanted.sites).any(|name| state.sites.find(name).is_ok_and(|it| it == site));
+    let sightings = state.machines.removed_unwiped().into_values().map(|entry| entry.sighting);
+    let last = sightings.filter(|seen| is_going(seen.peer.site)).map(|seen| seen.at).max()?;
+    Some(crate::since_1970().saturating_sub(Duration::from_secs(last)))
 }
 
 fn words(list: &Option<String>) -> impl Iterator<Item = &str> {
