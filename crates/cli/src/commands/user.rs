@@ -60,8 +60,8 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
             let authority = keys.read()?;
             let (stranded, delivered): (Vec<_>, Vec<_>) =
                 authority.issued_to(Kind::User, &name).partition(|old| draft_of(old, &output).exists());
-            // The fleet may not have heard that it is revoked, and a backup or a wrong clock may take it for expired.
-            let is_in_the_way = |old: &Issued| old.is_valid() || fleet.has_peers();
+            // A backup or a wrong clock may take it for expired.
+            let is_in_the_way = |old: &Issued| authority.may_still_work(old) || fleet.has_peers();
             if name != SHARED && delivered.into_iter().any(is_in_the_way) {
                 fleet
                     .require_peers()

@@ -189,3 +189,14 @@ fn no_list_sends_a_token_to_a_revoked_machine_until_it_has_a_new_credential() {
     fleet.start(2);
     eventually("it is listed again", || lists(&fleet) == [true; 3]);
 }
+
+#[test]
+fn a_name_is_not_added_again_without_the_fleet_while_its_revocation_has_failed() {
+    let fleet = Fleet::of("a");
+    let add = |more: &str| fleet.desk.run(&format!("user add ann --role reader --keys . {more}"));
+    add("-o first.toml").exits(0);
+    add(&format!("-o second.toml --peer {}", fleet.api(1))).complains(4, "repeat this");
+    add("-o second.toml").complains(2, "give --peer");
+    fleet.desk.run(&format!("user revoke ann --keys . --peer {}", fleet.api(0))).exits(0);
+    add("-o second.toml").exits(0);
+}

@@ -1,7 +1,7 @@
 //! `authority.toml`: the keys that no peer needs, and a list of all that they have issued.
 
 use super::certificates::{self, Name, Pem};
-use super::eras::{LAST_CREDENTIAL, Step};
+use super::eras::{self, LAST_CREDENTIAL, Step};
 use super::fleet_file::check_fleet;
 use super::key_folder::KeyFolder;
 use super::revocations::OF_A_MACHINE;
@@ -198,6 +198,12 @@ impl Authority {
 
     pub fn issued_to(&self, kind: Kind, name: &str) -> impl Iterator<Item = &Issued> {
         self.issued.iter().filter(move |one| one.holder.kind == kind && one.holder.name == name)
+    }
+
+    /// It is marked as revoked before the fleet has heard, and that may have failed.
+    pub fn may_still_work(&self, one: &Issued) -> bool {
+        let last = self.ended().last(one.holder.kind, &one.holder.name);
+        Issued { revoked: one.revoked && eras::has_succeeded(one.number(), last), ..one.clone() }.is_valid()
     }
 
     /// `expires` is in seconds since 1970.

@@ -33,6 +33,12 @@ impl Step {
     }
 }
 
+/// Whether the name's `last` revocation shows that a quorum has stored one of this credential. Those from before the eras
+/// cannot, and are believed.
+pub fn has_succeeded(credential: Option<u64>, last: Option<u64>) -> bool {
+    last < Some(FIRST) || era(last) > era(credential)
+}
+
 pub fn era(number: Option<u64>) -> u64 {
     number.unwrap_or(0).max(FIRST) / LENGTH
 }
