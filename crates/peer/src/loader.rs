@@ -252,6 +252,9 @@ impl Units {
     }
 }
 
+/// Each copy of a stopped job can be resumed, so a line can fork. This is the place of one that was, and a digest of its id.
+pub type Branch = (usize, u32);
+
 /// What a job carries in [`protocol::JobOptions::settings`], as JSON.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobSettings {
@@ -284,6 +287,9 @@ pub struct JobSettings {
     /// How many jobs of its line came before the one that was restored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier: Option<usize>,
+    /// The last few branches that its line had taken. Exports from before 0.5 have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub branches: Vec<Branch>,
     /// A digest of a restored job's file and rounding. Others of its batch may share all else with it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub problem: Option<u64>,

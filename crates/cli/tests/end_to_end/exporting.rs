@@ -343,3 +343,34 @@ fn namesakes_of_one_moment_keep_their_own_lines_through_exports() {
         last = next;
     }
 }
+
+#[test]
+fn a_restored_job_does_not_take_the_name_from_another_branch_of_its_line() {
+    let fleet = Fleet::of("a");
+    let change = |how: &str, job: &str| id(&fleet.ask(&format!("{how} {job}")).exits(0).answer()).to_owned();
+    let resume = |job: &str| change("cancel", &change("resume", job));
+    let restore = |job: &str| change("restore", &format!("saved/{job}.tar"));
+    for fork in 0..2 {
+        let mut line = vec![change("cancel", &fleet.submit(ENDLESS))];
+        (0..3).for_each(|last| line.push(resume(&line[last])));
+        line.iter().for_each(|job| drop(change("forget", &change("export -o saved", job))));
+        let trunk = restore(&line[fork]);
+        let branches = [resume(&trunk), restore(&line[3])];
+        let list: Value =
+            serde_json::from_str(&crate::http::insist(&fleet, 0, "GET /v1/jobs", b"").1).unwrap();
+        let heirs = list["jobs"].as_array().unwrap().iter().filter(|entry| entry["resumes"] == trunk);
+        assert_eq!(Vec::from_iter(heirs.map(id)), branches);
+    }
+}
+
+#[test]
+fn vouching_for_a_restored_job_leaves_it_its_name() {
+    let fleet = Fleet::of("a");
+    let stopped = fleet.ask(&format!("cancel {}", fleet.submit(ENDLESS))).exits(0).answer();
+    for words in ["export @ -o saved", "forget @", "restore saved/@.tar", "restore --trust saved/@.tar"] {
+        fleet.ask(&words.replace('@', id(&stopped))).exits(0);
+    }
+    known::fails("a-trusted-copy-shares-its-name", "several jobs go by", || {
+        fleet.ask(&format!("status {}", stopped["name"].as_str().unwrap())).exits(0);
+    });
+}

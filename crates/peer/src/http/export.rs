@@ -6,7 +6,7 @@
 use super::answer::{describe, describe_in_turn, packed_file, view};
 use super::audit::Entry;
 use super::extract::{JobPath, Parameters};
-use super::listing::place_in_line;
+use super::listing::{branches, place_in_line};
 use super::refusal::{Outcome, bad_input};
 use super::settings::settings;
 use super::state::Shared;
@@ -64,6 +64,7 @@ pub async fn export(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
         priority: view.options.priority,
         settings: JobSettings {
             earlier: Some(place_in_line(&view.options, &settings)).filter(|&place| place > 0),
+            branches: branches(&view.options, &settings),
             ..settings
         },
         outcome: Ending::of(&view),
@@ -161,6 +162,7 @@ pub async fn restore(
         owner,
         submitted,
         earlier,
+        branches,
         units,
         is_new_kind,
         ..
@@ -178,6 +180,7 @@ pub async fn restore(
         owner,
         submitted,
         earlier,
+        branches,
         origin,
         units,
         is_new_kind,

@@ -2,14 +2,25 @@
 
 use super::settings::settings;
 use crate::answer::resumes;
-use crate::loader::JobSettings;
+use crate::loader::{Branch, JobSettings};
 use api::JobEntry;
 use protocol::{JobId, JobOptions, Lineage};
 use std::collections::{HashMap, HashSet};
 
+/// They must fit in a job's settings.
+const MOST_BRANCHES: usize = 4;
+
 /// How many jobs came before it, each resuming the last. It counts on through an export.
 pub fn place_in_line(options: &JobOptions, settings: &JobSettings) -> usize {
     options.predecessors().count().saturating_add(settings.earlier.unwrap_or(0))
+}
+
+/// The last of those that lead to this job.
+pub fn branches(options: &JobOptions, settings: &JobSettings) -> Vec<Branch> {
+    let own =
+        options.predecessors().next().map(|first| (settings.earlier.unwrap_or(0), first.short() as u32));
+    let mut all = Vec::from_iter(settings.branches.iter().copied().chain(own));
+    all.split_off(all.len().saturating_sub(MOST_BRANCHES))
 }
 
 /// The job that carries on from this one, if only the list links the two. No id leads to a job that was restored.
@@ -50,7 +61,7 @@ pub fn entries(jobs: Vec<(JobId, JobOptions)>) -> Vec<JobEntry> {
             && let Some(&(forebear, job)) = earlier.iter().rfind(|(other, _)| descent.follows(other))
         {
             // Ids follow only from a line's first, and what earlier releases restored has no digest.
-            let is_between = |other: &Descent| other.place < descent.place && other.follows(forebear);
+            let is_between = |other: &Descent| descent.may_follow(other) && other.follows(forebear);
             let nearest = earlier.iter().rfind(|(other, _)| is_between(other)).map_or(job, |it| it.1);
             entry.resumes = Some(nearest.clone());
         }
@@ -66,6 +77,7 @@ struct Descent {
     own: (JobId, usize),
     exported: Option<(JobId, usize)>,
     problem: Option<u64>,
+    branches: Vec<Branch>,
 }
 
 impl Descent {
@@ -76,14 +88,21 @@ impl Descent {
             own: (options.predecessors().next().unwrap_or(job), earlier),
             exported: settings.origin.as_ref().and_then(|origin| Some((origin.job.parse().ok()?, earlier))),
             problem: settings.problem,
+            branches: branches(options, settings),
         }
+    }
+
+    /// Whether the other is earlier, and not known to be on another branch.
+    fn may_follow(&self, other: &Self) -> bool {
+        let branch = |one: &Self| one.branches.iter().copied().rfind(|&(from, _)| from < other.place);
+        other.place < self.place && branch(self).zip(branch(other)).is_none_or(|(own, theirs)| own == theirs)
     }
 
     fn follows(&self, other: &Self) -> bool {
         let ids = |one: &Self| one.exported.into_iter().chain([one.own]);
         let submitted_as = |one: &Self| ids(one).next().filter(|&(_, place)| place == 0);
         let has_same_problem = self.problem.is_some() && self.problem == other.problem;
-        other.place < self.place
+        self.may_follow(other)
             && match submitted_as(self).zip(submitted_as(other)) {
                 Some((own, theirs)) => own == theirs,
                 None => has_same_problem || ids(other).any(|from| ids(self).any(|to| leads(from, to))),
@@ -114,4 +133,21 @@ fn each_job_of_a_line_that_was_restored_with_no_digest_resumes_the_last() {
     }
     let resumed = Vec::from_iter(entries(jobs).into_iter().filter_map(|entry| entry.resumes));
     assert_eq!(resumed, [0, 1, 2].map(|place| id(place).to_string()));
+}
+
+#[test]
+fn an_export_without_branches_follows_no_job_of_another_branch() {
+    let id = |seed: usize| protocol::BlobId::of(&seed.to_le_bytes()).digest;
+    let restored = |place| {
+        let origin = Some(api::Origin { job: id(place + 10).to_string(), vouched_by: None });
+        let (earlier, submitted, problem) = (Some(place), Some(1), Some(1));
+        let settings = JobSettings { origin, earlier, submitted, problem, ..Default::default() }.encode();
+        (id(place), JobOptions { settings, ..JobOptions::default() })
+    };
+    let (trunk, options) = restored(1);
+    let resumed = (id(2), JobOptions { lineage: options.next_in_line(trunk), ..options });
+    let listed = entries(vec![restored(1), resumed, restored(3)]);
+    known::fails("an-old-export-follows-another-branch", "another branch", || {
+        assert!(listed[2].resumes == Some(trunk.to_string()), "another branch")
+    });
 }

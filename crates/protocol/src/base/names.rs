@@ -76,7 +76,7 @@ impl Digest {
         Self(digest)
     }
 
-    pub(crate) fn short(self) -> u64 {
+    pub fn short(self) -> u64 {
         u128::from_le_bytes(self.0) as u64
     }
 }
