@@ -33,7 +33,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No disk within reach has the files of {{ $value }} jobs"
-          description: "`gridwise status` marks them. Bring back a machine that has them. Forgetting them ends this alert."
+          description: "`gridwise status` marks them. Bring back a machine that has them. Forgetting them ends this alert, or `gridwise recover` if their records are lost too."
 
       - alert: GridwiseFilesInOneSite
         expr: max(gridwise_files_in_one_site) > 0

@@ -54,3 +54,20 @@ fn the_restart_for_a_retirement_does_not_cost_a_bare_majority_its_quorum() {
     eventually("it is retired", || retire(&fleet, 'c').code == Some(0));
     fleet.ask_at(&fleet.api(0), &format!("forget {job}")).exits(0);
 }
+
+#[test]
+fn new_keys_keep_a_retirement_whose_command_was_interrupted() {
+    let mut fleet = Fleet::of("abc");
+    await_readiness(&fleet, 3);
+    fleet.kill(2);
+    let before = ["authority.toml", "fleet.toml"].map(|name| (name, fleet.desk.read(name)));
+    eventually("it is retired", || retire(&fleet, 'c').code == Some(0));
+    before.iter().for_each(|(name, text)| fleet.desk.write(name, text));
+    fleet.desk.run("init . --rekey").exits(0);
+    (0..2).for_each(|peer| fleet.kill(peer));
+    (0..2).for_each(|peer| fleet.start(peer));
+    let view = crate::http::insist(&fleet, 0, "GET /v1/fleet", b"").1;
+    known::fails("new-keys-bring-back-a-retired-site", "it is back", || {
+        assert!(!view.contains("\"name\":\"c\""), "it is back")
+    });
+}

@@ -315,13 +315,15 @@ impl Keepers {
         let founding = self.current(overlay, out)?;
         let chain = self.epochs.chain(founding);
         let epoch = chain.first()?;
+        // A list needs a quorum of every founding.
+        let all = Vec::from_iter(self.epochs.all());
         Some(KeepersView {
             epoch: epoch.number(),
             recoveries: epoch.recoveries(),
             keepers: epoch.keepers().to_vec(),
-            margin: margin(&chain, overlay, out),
+            margin: margin(&all, overlay, out),
             is_changing: chain.len() > 1,
-            has_quorum: self.look_reachable(founding, overlay, out),
+            has_quorum: self.epochs.foundings().into_iter().all(|one| self.look_reachable(one, overlay, out)),
         })
     }
 }

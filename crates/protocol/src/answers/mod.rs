@@ -259,6 +259,10 @@ impl Answers {
         self.upkeep.recover(request, overlay, out);
     }
 
+    pub fn has_recovered(&self) -> bool {
+        self.upkeep.operators.were_obeyed
+    }
+
     pub fn check_margin(&self, asked: Time, overlay: &mut Overlay, out: &mut Outbox) -> Option<Reply> {
         margin::check(asked, &self.keepers.current_chain(overlay, out), overlay, out)
     }
@@ -293,6 +297,9 @@ impl Answers {
     /// Where there are no keepers to recover, an operator's word is that the fleet is new.
     fn found_for_operators(&mut self, overlay: &mut Overlay, out: &mut Outbox) {
         let operators = &mut self.upkeep.operators;
+        if operators.await_a_survivor(overlay, out) {
+            return;
+        }
         match self.founders.choose(true, overlay, out) {
             Ok(first) => {
                 self.keepers.found(first, out);

@@ -2,30 +2,44 @@
 
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_OPERATORS;
+use crate::overlay::Overlay;
 use crate::{Effect, Reply, RequestId, Time};
 
 #[derive(Default)]
-pub struct Operators(Vec<(RequestId, Time)>);
+pub struct Operators {
+    /// Each with the time at which it asked.
+    waiting: Vec<(RequestId, Time)>,
+    /// One has been told that the fleet does without whoever is silent.
+    pub were_obeyed: bool,
+}
 
 impl Operators {
     pub fn add(&mut self, request: RequestId, out: &mut Outbox) {
-        if self.0.len() < MOST_OPERATORS {
-            self.0.push((request, out.now() + out.timing.recovery()));
+        if self.waiting.len() < MOST_OPERATORS {
+            self.waiting.push((request, out.now()));
         } else {
             out.emit(Effect::Reply(request, Reply::Unavailable("a recovery is under way".into())));
         }
     }
 
     pub fn are_waiting(&self) -> bool {
-        !self.0.is_empty()
+        !self.waiting.is_empty()
+    }
+
+    /// A survivor that has missed a revocation is not heard for some seconds, and must not be given up meanwhile.
+    pub fn await_a_survivor(&self, overlay: &Overlay, out: &Outbox) -> bool {
+        overlay.seeds.is_anybody_unheeded(out)
+            && self.waiting.iter().all(|&(_, asked)| out.since(asked) < out.timing.late_survivor())
     }
 
     pub fn tell(&mut self, reply: &Reply, out: &mut Outbox) {
-        self.0.drain(..).for_each(|(request, _)| out.emit(Effect::Reply(request, reply.clone())));
+        self.were_obeyed |= matches!(reply, Reply::Recovered { .. });
+        self.waiting.drain(..).for_each(|(request, _)| out.emit(Effect::Reply(request, reply.clone())));
     }
 
     pub fn expire(&mut self, out: &mut Outbox) {
-        let late: Vec<_> = self.0.extract_if(.., |(_, deadline)| out.is_due(*deadline)).collect();
+        let late: Vec<_> =
+            self.waiting.extract_if(.., |(_, asked)| out.is_due(*asked + out.timing.recovery())).collect();
         for (request, _) in late {
             let why = "the new keepers are still copying the jobs: run `gridwise recover` again".into();
             out.emit(Effect::Reply(request, Reply::Unavailable(why)));

@@ -174,7 +174,10 @@ impl Upkeep {
             let all = keepers.foundings_with(jobs);
             let is_stranded = |epoch| self.last_round.words.are_stranded(epoch);
             if all != in_reach || epochs.installed().any(is_stranded) {
-                return self.begin_recovery(all, keepers, jobs, overlay, out);
+                if !self.operators.await_a_survivor(overlay, out) {
+                    self.begin_recovery(all, keepers, jobs, overlay, out);
+                }
+                return;
             }
             self.operators
                 .tell(&Reply::Recovered { was_needed: false, keepers: keepers.view(overlay, out) }, out);

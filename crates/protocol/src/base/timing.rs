@@ -172,6 +172,8 @@ in_beats! {
     stranded = 10;
     /// How long `recover` may wait before it is answered `Unavailable`.
     recovery = 20;
+    /// Of that, it waits this long for a peer that is late. One that finds no quorum keeps all after two refusals.
+    late_survivor = 12;
     /// The first keepers are chosen once no peer has arrived for this long. A peer that is alone calls its seeds as often.
     founding_calm = 1;
     /// The same, while a site, a seed or a peer that has been met has yet to answer.

@@ -16,6 +16,8 @@ pub struct Seeds {
     empty: BTreeSet<SocketAddr>,
     /// When each was last known to live, though nothing of it reached the protocol.
     unheeded: BTreeMap<SocketAddr, Time>,
+    /// The same of any peer, whether it is an entry or not.
+    last_unheeded: Option<Time>,
     /// This peer, or one that it has met, was once ready. So it knows the fleet, whatever has become of the seeds.
     pub are_moot: bool,
     next_question: Time,
@@ -38,6 +40,11 @@ impl Seeds {
 
     pub fn on_unheeded(&mut self, address: SocketAddr, out: &Outbox) {
         self.unheeded.extend(self.has(address).then_some((address, out.now())));
+        self.last_unheeded = Some(out.now());
+    }
+
+    pub fn is_anybody_unheeded(&self, out: &Outbox) -> bool {
+        self.last_unheeded.is_some_and(|time| out.since(time) < out.timing.silence())
     }
 
     /// Such an entry is silent, but not dead.

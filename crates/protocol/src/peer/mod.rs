@@ -212,6 +212,9 @@ impl Peer {
         // 2. Tell the neighbours what has changed, and ask for what is missing. Readiness is judged by the passes.
         spread.catalog.announce(jobs, overlay, out);
         self.passes.advance(&spread.catalog, jobs, overlay, out);
+        if answers.has_recovered() {
+            self.readiness.give_up_on_the_silent();
+        }
         self.readiness.advance(on_beat, jobs, overlay, out);
         self.debts.advance(jobs, overlay, out);
         spread.files.advance(jobs, overlay, out);

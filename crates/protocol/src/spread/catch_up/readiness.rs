@@ -4,7 +4,7 @@
 //!
 //! - a neighbour that had caught up;
 //! - after a blackout, when none has: all of a gateway's neighbours, in two sites, if its disk or one of theirs was
-//!   filled before;
+//!   filled before, or an operator has recovered the fleet there;
 //! - at a fleet's first start: all of a gateway's neighbours, in every site, if its [`Seeds`](crate::overlay::Seeds) are empty too.
 
 use super::passes::Outcome;
@@ -74,6 +74,11 @@ impl Readiness {
     pub fn new(is_filled: bool, out: &Outbox) -> Self {
         let stage = Stage::Comparing(BTreeMap::new());
         Self { stage, is_filled, record_at: (!is_filled).then_some(out.now()), has_met_filled: false }
+    }
+
+    /// No disk that is away is a source any more, so those that answer are as full as any will be.
+    pub fn give_up_on_the_silent(&mut self) {
+        self.is_filled = true;
     }
 
     pub fn is_comparing(&self) -> bool {

@@ -1,0 +1,55 @@
+//! After `recover` a fleet is whole again, or says that it is not.
+
+use crate::access::{fleet, revoke};
+use crate::harness::{Fleet, eventually};
+use crate::solve::PATH_OF_THREE;
+
+/// Site c is down with the only job, and the others have empty disks.
+fn bereft() -> Fleet {
+    let mut fleet = Fleet::of("abc");
+    fleet.submit(PATH_OF_THREE);
+    fleet.ask("may-wipe --site a --wait").exits(0);
+    fleet.kill(2);
+    (0..2).for_each(|peer| fleet.wipe(peer));
+    (0..2).for_each(|peer| fleet.start(peer));
+    fleet.ask("recover").exits(0);
+    fleet.submit(PATH_OF_THREE);
+    fleet
+}
+
+#[test]
+fn empty_peers_that_were_recovered_get_ready_and_can_retire_the_lost_site() {
+    let fleet = bereft();
+    eventually("both are ready", || (0..2).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
+    let retire = format!("site retire c --keys . --peer {}", fleet.api(0));
+    eventually("it is retired", || fleet.desk.run(&retire).code == Some(0));
+}
+
+#[test]
+fn a_fleet_that_can_list_nothing_reports_no_quorum() {
+    let mut fleet = bereft();
+    fleet.start(2);
+    let all_say =
+        |line| eventually(line, || (0..3).all(|peer| fleet.http(peer, "GET /metrics", b"").1.contains(line)));
+    all_say("gridwise_keepers_quorum 0\n");
+    assert_eq!(fleet.http(0, "GET /v1/jobs", b"").0, 503);
+    fleet.ask("recover").exits(0);
+    all_say("gridwise_keepers_quorum 1\n");
+}
+
+#[test]
+fn a_recovery_waits_for_a_survivor_that_has_missed_a_revocation() {
+    let mut fleet = fleet("abbc", &[]);
+    let job = fleet.submit(PATH_OF_THREE);
+    fleet.ask("may-wipe --site b --wait").exits(0);
+    fleet.kill(0);
+    revoke(&fleet, "machine revoke stolen --unlisted", 1);
+    (1..4).for_each(|peer| fleet.wipe(peer));
+    for peer in 1..4 {
+        fleet.desk.write(&format!("machine-{peer}.toml"), fleet.desk.read("fleet.toml"));
+    }
+    fleet.start_all();
+    eventually("it is late", || fleet.desk.read("log-0").contains("has missed"));
+    fleet.ask_at(&fleet.api(1), "recover").exits(0);
+    eventually("its job is listed", || fleet.http(1, "GET /v1/jobs", b"").1.contains(&job));
+}
