@@ -30,6 +30,7 @@ mod meter;
 pub mod network;
 mod niceness;
 mod process;
+mod program;
 mod proofs;
 mod reading;
 mod refused;

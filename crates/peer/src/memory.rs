@@ -6,11 +6,12 @@
 
 pub use crate::budget::{LEAST_BUDGET, MIB, available};
 use crate::lodgers::Lodgers;
+use crate::program;
 use api::ErrorKind;
 use protocol::{Event, Mib};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 
 /// About the fastest that one thread can touch new memory.
@@ -18,6 +19,8 @@ const BYTES_PER_SECOND: f64 = 2e9;
 const SHORTEST_LOOK: Duration = Duration::from_millis(2);
 const LONGEST_LOOK: Duration = Duration::from_secs(1);
 const WHILE_SHORT: Duration = Duration::from_millis(50);
+/// How long a small peer keeps pages of the [`program`] that it no longer uses.
+const PAGES_KEPT: Duration = Duration::from_secs(2);
 /// A solver's step below this is only watched, since asking the system takes longer.
 pub(crate) const SMALL_STEP: u64 = MIB;
 
@@ -150,7 +153,12 @@ impl Memory {
             bytes => Some(Box::new(memory.room_for_step(bytes, &alarms)?)),
         });
         let watch = move || {
+            let (is_small, mut returned) = (self.limit < 2 * program::bytes(), Instant::now());
             while !events.is_closed() {
+                if is_small && returned.elapsed() > PAGES_KEPT {
+                    program::return_pages();
+                    returned = Instant::now();
+                }
                 let threads = threads + self.lodgers.children();
                 std::thread::sleep(match self.spare_beside(0) {
                     Some(spare) => {

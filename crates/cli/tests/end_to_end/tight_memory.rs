@@ -90,6 +90,16 @@ fn a_small_peer_with_a_few_mebibytes_to_spare_asks_a_larger_one_for_two_edges() 
 }
 
 #[test]
+fn the_smallest_peer_has_all_its_memory_for_jobs_again_once_it_is_idle() {
+    let fleet = fleet_of([64, 64, 64]);
+    for leaves in [3, 30, 3000] {
+        solved(&fleet, &star(leaves));
+    }
+    // It offers jobs 16 MiB of its limit of 48.
+    eventually("it holds less than 32 MiB", || figure(&fleet, 0, "VmRSS:").unwrap() < 32 << 20);
+}
+
+#[test]
 fn a_peer_under_a_limit_on_data_outlives_a_file_that_it_has_no_room_for() {
     let mut fleet = fleet_of([1000, 1000, 340]);
     solved(&fleet, &star(3));
