@@ -1,4 +1,4 @@
-# An unknown word under `source` marked no exchange
+# An unknown yes under `source`, beside blanks or a no, marked no exchange
 
 Class 1. Fixed. Found by the outside test of clients.
 
@@ -7,7 +7,8 @@ Class 1. Fixed. Found by the outside test of clients.
 **Cause.** Many layers say under `source` where their data is from, and only lists of words told the two apart.
 
 **Fix.** The column's shape decides where its words do not (`read/exchanges.rs`). Two words, or words on a few sites and blanks on the rest, may be marks, and are refused unless the file's publisher defines the column.
-`--column source=none` settles that. A column that the user names holds marks. `sim` and the other words that 0.4 lacked are a yes only beside a no.
+`--column source=none` settles that. A column that the user names holds marks. `sim` is a yes only beside a no.
+Among three or more words, and in an export of OpenStreetMap, [the bug is still open](a-mark-passes-for-an-origin.md).
 
 **Test.** `an_unknown_mark_loses_no_exchange` and `an_origin_marks_no_exchange` in `crates/maps/tests/imports/spellings.rs`.
 

@@ -188,7 +188,8 @@ impl Instance {
 impl<'a> Listing<'a> {
     /// The text is in lower case.
     pub fn of(text: &'a str) -> Checked<Self> {
-        let text = text.trim_start_matches('\u{feff}').trim_ascii_end();
+        let is_padding = |letter: char| letter == '\x1a' || letter.is_ascii_whitespace();
+        let text = text.trim_start_matches('\u{feff}').trim_end_matches(is_padding);
         let (mut listing, mut words) = (Self::default(), Vec::new());
         for (index, line) in text.split(if text.contains('\n') { '\n' } else { '\r' }).enumerate() {
             words.clear();

@@ -22,6 +22,17 @@ fn costs_are_read_exactly_in_both_formats() {
 }
 
 #[test]
+fn a_last_ctrl_z_is_no_part_of_an_instance() {
+    let text = Case { vertices: 2, edges: vec![(0, 1, 5)], terminals: vec![0, 1], decimals: 0 }.stp();
+    for end in ["\x1a", "\x1a\r\n", "\r\n\x1a\x1a"] {
+        assert_eq!(
+            Instance::parse([text.trim_end(), end].concat().as_bytes()).unwrap().cost_of(&[[0, 1]]),
+            Ok(5)
+        );
+    }
+}
+
+#[test]
 fn what_might_change_the_problem_is_refused() {
     let good =
         "SECTION Graph\nNodes 2\nEdges 1\nE 1 2 5\nEND\nSECTION Terminals\nTerminals 2\nT 1\nT 2\nEND\nEOF\n";

@@ -12,6 +12,7 @@ use crate::error::quote;
 use crate::read::gis::CRS_FLAG;
 use crate::read::ledger::Ledger;
 use crate::read::sheet::columns::Form;
+use crate::read::sheet::currency;
 use crate::read::tags;
 use crate::roads::rules::Rules;
 use crate::{Budget, ImportError};
@@ -61,6 +62,7 @@ impl Import<'_> {
         let mut imported = imported?;
         self.hints.columns.check_found(|heading| ledger.has_heading(heading))?;
         ledger.check_built(&self.hints.built)?;
+        ledger.check_currencies(currency::is_same)?;
         let system = self.hints.crs.as_ref().and_then(|given| given.bare.as_ref());
         if system.is_some_and(|own| own.is_in_other_degrees()) && !ledger.is_taken(CRS_FLAG) {
             let fault = "--crs is for no file, since each has its own system, and `lat` and `lon` are in WGS 84. \

@@ -3,6 +3,7 @@
 //! Where the sheet does not show which is meant, every line is priced both ways, and the import fails if the two differ.
 
 use super::barriers::Barrier;
+use super::doubts::OF_ROADS;
 use super::fees::Fees;
 use super::row::{DROP, EXISTING, Kinds, Tariff, is_class, is_implied, says};
 use super::tariffs::Tariffs;
@@ -60,8 +61,8 @@ pub fn drop_sure_ones(rows: &mut [Tariff], kinds: Kinds, usual: &Usual, account:
         |word: &str| word.starts_with(char::is_uppercase) && !is_blank(word) && yes_or_no(word).is_none();
     let with_names: HashSet<_> = cells().filter(|cell| is_name(&cell.1)).map(|cell| &cell.0).collect();
     let may_be_value = |(name, word): &Cell| match &**word {
-        // Naples or North America, but only among other names.
-        "NA" => with_names.contains(name),
+        // Naples or North America, but only among other names, and not of surfaces or the like.
+        "NA" => with_names.contains(name) && !OF_ROADS.contains(&&**name),
         _ => word.chars().all(char::is_alphabetic) && !is_bare(word, "null"),
     };
     let is_sure = |cell: &&Cell| {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const MOST_EXAMPLES: usize = 3;
 /// No column of remarks is called so.
-const OF_ROADS: &[&str] = &[
+pub(super) const OF_ROADS: &[&str] = &[
     "access",
     "ford",
     "lanes",

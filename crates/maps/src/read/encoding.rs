@@ -2,8 +2,14 @@
 
 use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 
-/// DOS ended a text so, and `copy` and some databases still do.
-pub const CTRL_Z: char = '\x1a';
+const CTRL_Z: u8 = 0x1a;
+
+/// Its length without a last Ctrl-Z. DOS ended a text so, `copy` still does, and an editor may then end that line.
+pub fn length_of_text(bytes: &[u8]) -> usize {
+    let tail =
+        bytes.iter().enumerate().rev().take_while(|(_, byte)| **byte == CTRL_Z || byte.is_ascii_whitespace());
+    tail.filter(|(_, byte)| **byte == CTRL_Z).last().map_or(bytes.len(), |(place, _)| place)
+}
 
 /// By its mark, or else by its first letter, which is nearly always one of ASCII.
 pub fn utf_16(bytes: &[u8]) -> Option<&'static Encoding> {

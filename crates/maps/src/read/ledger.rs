@@ -31,6 +31,8 @@ struct Entries {
     headings: IndexSet<String>,
     /// The attributes that tariffs ask for.
     priced: IndexSet<String>,
+    /// Files, and the currencies of their amounts.
+    currencies: IndexSet<(String, String)>,
     /// The most that any file made of each `--built`.
     built: IndexMap<String, Heed>,
 }
@@ -132,6 +134,10 @@ impl Account<'_> {
         self.enter(|all| all.priced.insert(attribute.into()));
     }
 
+    pub fn counts_in(self, currency: &str) {
+        self.enter(|all| all.currencies.insert((self.file.into(), currency.into())));
+    }
+
     pub fn has_named(self, heading: &str) {
         self.enter(|all| all.headings.insert(heading.into()));
     }
@@ -176,6 +182,20 @@ impl Ledger {
 
     pub fn is_taken(&self, flag: &str) -> bool {
         self.entries().takers.iter().any(|taker| taker.0 == flag)
+    }
+
+    /// Revenues are set against costs, and nothing is converted.
+    pub fn check_currencies(&self, is_same: fn(&str, &str) -> bool) -> Result<(), ImportError> {
+        let all = &self.entries().currencies;
+        for (file, own) in all {
+            if let Some((other, theirs)) = all.iter().find(|other| !is_same(own, &other.1)) {
+                let fault = format!(
+                    "its amounts are in {own}, and those of {other} in {theirs}; give them all in one currency"
+                );
+                return Err(ImportError::in_file(file, fault));
+            }
+        }
+        Ok(())
     }
 
     /// A flag that one file needs must not change what another means.

@@ -58,6 +58,26 @@ fn a_word_with_two_readings_is_refused_where_they_differ() {
     Town { roads, ..priced("", "track,NA,2\n,,9") }.plan().assert_costs(200.0);
 }
 
+fn on_gravel(rows: &str) -> Town {
+    let roads = layer([line(&DIRECT, json!({"class": "track", "surface": "Gravel"}))]);
+    Town { roads, tariffs: Some(format!("class,surface,price\n{rows}\n").leak()), ..block() }
+}
+
+#[test]
+fn na_is_no_surface() {
+    on_gravel("track,NA,2\nlane,Asphalt,9").plan().assert_costs(200.0);
+}
+
+#[test]
+fn a_word_for_anything_turns_no_row_off() {
+    known::fails("a-word-for-anything-turns-a-tariff-off", "the row is off", || {
+        let cost = on_gravel("track,any,2\n*,*,9")
+            .import(&Budget::unlimited())
+            .map(|own| Solved::new(own.file).cost);
+        assert!(cost.is_err() || cost == Ok(on_gravel("track,*,2\n*,*,9").plan().cost), "the row is off");
+    });
+}
+
 #[test]
 fn na_among_provinces_is_a_province() {
     for (zone, rows, cost) in [

@@ -84,6 +84,26 @@ fn a_last_ctrl_z_is_no_part_of_a_file() {
 }
 
 #[test]
+fn a_line_may_end_after_the_last_ctrl_z() {
+    priced("price,class\r\n9,*\r\n2,track\x1a\r\n").plan().assert_costs(200.0);
+    let own = priced("price,class\r\n9,*\r\n2,track\r\n\x1a\r\n");
+    Town { roads: [&own.roads[..], b"\r\n\x1a\r\n"].concat(), ..own }.plan().assert_costs(200.0);
+}
+
+#[test]
+fn two_currencies_are_not_added_up() {
+    assert_refused(with_revenues(&["$10", "10 USD", "10 CAD"]), "this is in CAD, and a row above is in USD");
+    let beside_euros =
+        |revenue| Town { tariffs: Some("class,price\n*,5 EUR\n"), ..with_revenues(&[revenue]) };
+    for revenue in ["10 CZK", "£10"] {
+        assert_refused(beside_euros(revenue), "give them all in one currency");
+    }
+    for revenue in ["10", "10 €", "EUR 10"] {
+        assert_eq!(column(&beside_euros(revenue), "revenue"), json!([10]));
+    }
+}
+
+#[test]
 fn a_kml_in_utf_16_needs_no_mark() {
     for head in ["", "<?xml version='1.0' encoding='UTF-16'?>"] {
         let text = format!("{head}{KML}");

@@ -139,6 +139,7 @@ fn an_unknown_mark_loses_no_exchange() {
         &["kyllä", "ei", "ei"],
         &["OLT-1", "OLT-2", "OLT-3", ""],
         &["SIM", ""],
+        &["SIM", "OSM", "IBGE"],
     ] {
         let own = with_sources(cells);
         let fault = own.fault();
@@ -155,9 +156,43 @@ fn an_unknown_mark_loses_no_exchange() {
 }
 
 #[test]
+fn a_known_yes_loses_no_exchange() {
+    let of_osm = |mark| town(format!("osm_id,lat,lon,source\n7,48,9,{mark}\n8,48,9.001,\n"));
+    for yes in ["VERDADEIRO", "PRAWDA", "ИСТИНА"] {
+        assert_eq!([of_osm(yes), with_sources(&[yes, ""])].map(|own| exchanges(&own)), [1, 1], "{yes}");
+    }
+    for own in [of_osm("sim"), with_sources(&["talvez", "sim", "nao"])] {
+        assert_refused(own, "`sim` may mark an exchange");
+    }
+}
+
+#[test]
+fn a_mark_that_looks_like_an_origin_loses_no_exchange() {
+    for sheet in [
+        "osm_id,lat,lon,source\n7,48,9,OLT\n8,48,9.001,\n",
+        "lat,lon,source\n48,9,POP\n48,9.0005,home\n48,9.001,shop\n",
+    ] {
+        known::fails("a-mark-passes-for-an-origin", "there is no exchange", || {
+            let own = town(sheet);
+            let is_refused = own.import(&gridwise_maps::Budget::unlimited()).is_err();
+            assert!(is_refused || exchanges(&own) == 1, "there is no exchange");
+        });
+    }
+}
+
+#[test]
+fn two_origins_or_two_kinds_of_cable_need_no_flag() {
+    let cables = layer(["aérien", "souterrain"].map(|own| line(&DIRECT, json!({"name": "7", "pose": own}))));
+    for own in [with_sources(&["google", "microsoft"]), Town { existing: Some(cables), ..block() }] {
+        let is_read = own.import(&gridwise_maps::Budget::unlimited()).is_ok();
+        known::fails("two-plain-words-need-a-flag", "it is refused", || assert!(is_read, "it is refused"));
+    }
+}
+
+#[test]
 fn an_origin_marks_no_exchange() {
     let mostly = [&["Bing"; 12][..], &[""; 3]].concat();
-    for cells in [&["SIM", "SIM"][..], &["SIM", "OSM", "IBGE"], &["01", "02"], &mostly] {
+    for cells in [&["SIM", "SIM"][..], &["01", "02"], &mostly] {
         assert_eq!(exchanges(&with_sources(cells)), 0, "{cells:?}");
     }
     assert_eq!(exchanges(&town("osm_id,lat,lon,source\n7,48,9,Bing\n8,48,9.001,\n")), 0);

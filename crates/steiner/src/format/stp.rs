@@ -8,6 +8,8 @@ use super::{Fault, File, MAX_EDGES, MAX_VERTICES, Numbering, ParseError, Roundin
 use crate::graph::Vertex;
 
 pub(super) const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
+/// DOS ended a text so, and `copy` still does.
+const CTRL_Z: u8 = 0x1a;
 const MAX_NAME_LETTERS: usize = 200;
 const LONG_LIST: usize = 1 << 12;
 
@@ -77,7 +79,9 @@ pub fn parse_lazily(bytes: &[u8]) -> Result<File, ParseError> {
 }
 
 fn read(bytes: &[u8]) -> Result<Parser<'_>, ParseError> {
-    let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
+    let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
+    let last = bytes.iter().rposition(|&byte| byte != CTRL_Z && !byte.is_ascii_whitespace());
+    let bytes = &bytes[..last.map_or(0, |last| last + 1)];
     let line_end = line_end(bytes);
     let (mut parser, mut unread) = (Parser::default(), Some(bytes));
     while let Some(text) = unread {

@@ -72,6 +72,13 @@ fn a_file_of_our_own_needs_its_eof_and_any_other_is_doubted_without() {
 }
 
 #[test]
+fn a_last_ctrl_z_is_no_part_of_an_instance() {
+    for end in ["\x1a", "\x1a\r\n", "\r\n\x1a\x1a"] {
+        assert_eq!(parse([PLAIN.trim_end(), end].concat().as_bytes()).unwrap().doubts.concat(), "");
+    }
+}
+
+#[test]
 fn rounding_fits_prizes_that_get_their_leaves_only_with_decimals() {
     let edges: String = (1..=200).map(|at| format!("E {at} {} 5000\n", at + 1)).collect();
     let prizes: String = (2..=201).map(|at| format!("TP {at} 0.7182818284590451\n")).collect();

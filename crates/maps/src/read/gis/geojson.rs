@@ -9,7 +9,7 @@ use super::purpose::Purpose;
 use super::system::Stated;
 use crate::Budget;
 use crate::error::quote;
-use crate::read::encoding::{CTRL_Z, utf_16};
+use crate::read::encoding::{length_of_text, utf_16};
 use geojson::{GeometryValue, Position};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -61,7 +61,7 @@ pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fau
         Err("it is in UTF-16, which GeoJSON may not be; save it as UTF-8")?;
     }
     let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
-    let bytes = bytes.strip_suffix(&[CTRL_Z as u8]).unwrap_or(bytes);
+    let bytes = &bytes[..length_of_text(bytes)];
     found.budget.borrow(LIST_GROWTH * 2 * memchr::memchr_iter(b',', bytes).count())?;
     let not_geojson = |error| format!("not a GeoJSON FeatureCollection: {error}");
     let mut objects = serde_json::Deserializer::from_slice(bytes).into_iter::<Object>();

@@ -6,7 +6,7 @@ use super::headings;
 use super::rows::Sheet;
 use crate::error::all_or_faults;
 use crate::parallel::in_order;
-use crate::read::encoding::{CTRL_Z, utf_16};
+use crate::read::encoding::{length_of_text, utf_16};
 use crate::{Budget, ImportError};
 use csv::ReaderBuilder;
 use encoding_rs::{Encoding, UTF_8, WINDOWS_1252};
@@ -33,7 +33,7 @@ pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), Impo
     if encoding == WINDOWS_1252 {
         sheet.account.note("is not Unicode, and was read as Windows-1252");
     }
-    let (delimiter, text) = delimiter(text.trim_end_matches(CTRL_Z), sheet.expected);
+    let (delimiter, text) = delimiter(&text[..length_of_text(text.as_bytes())], sheet.expected);
     sheet.has_commas = delimiter == b',';
     let mut reader = reader(text, delimiter);
     let mut number = 0;

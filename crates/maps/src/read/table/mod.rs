@@ -12,7 +12,7 @@ mod rows;
 
 pub use super::sheet::decimal_mark::DecimalMark;
 pub use super::sheet::renames::Renames;
-pub use flags::{is_plain_flag, yes_or_no};
+pub use flags::yes_or_no;
 pub use numbers::Numbers;
 pub use rivals::Rival;
 pub use rows::{Cell, Row, Table};

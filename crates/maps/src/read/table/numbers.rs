@@ -8,6 +8,7 @@ use crate::parallel::in_order;
 use crate::read::sheet::columns::{Column, LATITUDE, LONGITUDE, REVENUE};
 use crate::read::sheet::currency;
 use crate::read::sheet::decimal_mark::DecimalMark;
+use indexmap::IndexSet;
 use rayon::prelude::*;
 
 impl DecimalMark {
@@ -32,8 +33,8 @@ pub struct Numbers {
     usual: Option<DecimalMark>,
     /// Whether another file speaks against that.
     is_doubted: bool,
-    /// The first that the column has.
-    currency: Option<String>,
+    /// In the order in which the column has them.
+    currencies: IndexSet<String>,
 }
 
 impl Table<'_> {
@@ -73,7 +74,7 @@ impl Table<'_> {
             given: self.given_mark.and_then(|given| given.bare),
             usual,
             is_doubted: self.is_beside_commas,
-            currency: None,
+            currencies: IndexSet::new(),
         };
         let signs = |row| {
             let cell = self.cell(row, column);
@@ -81,12 +82,13 @@ impl Table<'_> {
             (currency::split(cell.text).1, mark.map(|mark| (mark, cell.text.contains(mark.other().letter()))))
         };
         for (currency, mark) in in_order(&self.rows, signs) {
-            numbers.currency = numbers.currency.or_else(|| currency.map(str::to_owned));
+            numbers.currencies.extend(currency.map(str::to_owned));
             if let Some((mark, has_thousands)) = mark {
                 numbers.is_used[mark as usize] = true;
                 numbers.has_thousands[mark as usize] |= has_thousands;
             }
         }
+        numbers.currencies.iter().for_each(|own| self.account.counts_in(own));
         if numbers.named.is_none() && numbers.given.is_some() {
             let cells = self.rows.iter().map(|row| self.cell(row, column));
             let unsure = cells.filter(|cell| readings(cell).is_some() && numbers.shown(cell.text).is_none());
@@ -104,8 +106,10 @@ impl Table<'_> {
 impl Numbers {
     /// With a point for its decimal mark, and nothing between its thousands. `what` says what was expected.
     pub fn read(&self, cell: &Cell, what: &str) -> Result<String, ImportError> {
-        let currencies = currency::split(cell.text).1.zip(self.currency.as_deref());
-        if let Some((own, first)) = currencies.filter(|(own, first)| !currency::is_same(own, first)) {
+        if let Some(own) = currency::split(cell.text).1
+            && let mut above = self.currencies.iter().take_while(|&other| other != own)
+            && let Some(first) = above.find(|other| !currency::is_same(own, other))
+        {
             return Err(cell.fault(&format!("this is in {own}, and a row above is in {first}")));
         }
         match readings(cell) {
