@@ -249,6 +249,45 @@ def test_a_huge_factor_changes_no_tree(factor):
     assert huge.graph["cost"] * (1 - 1e-9) < huge.graph["lower_bound"] <= huge.graph["cost"] and huge.graph["rounded"] < 0
 
 
+def beside_a_penalty(unit, penalty, terminals, **options):
+    draw, grid = random.Random(1), networkx.grid_2d_graph(5, 5)
+    networkx.set_edge_attributes(grid, {edge: draw.random() * unit for edge in grid.edges}, "weight")
+    prizes = {node: draw.random() * unit / 2 for node in grid}
+    grid.add_edge((0, 0), "far", weight=penalty)
+    return gridwise.solve(grid, terminals, prizes=prizes, **options)
+
+
+@pytest.mark.parametrize("terminals", [[], [(0, 0), (4, 4)]])
+@pytest.mark.parametrize(("unit", "penalty"), [(1, 1e9), (1, 1e15), (1, 1e300), (1e-20, 1e300), (1e27, 1e50), (1e27, 1e300)])
+def test_a_penalty_takes_no_digits_from_a_tree_with_prizes(unit, penalty, terminals):
+    plain, tree = (beside_a_penalty(unit, weight, terminals) for weight in (unit, penalty))
+    assert set(tree.edges) == set(plain.edges)
+    assert tree.graph["cost"] * (1 - 1e-11) < tree.graph["lower_bound"] <= tree.graph["cost"]
+
+
+def test_a_fleet_keeps_those_digits_and_proves_them(lab, tmp_path):
+    tree = beside_a_penalty(1, 1e15, [(0, 0), (4, 4)], on=gridwise.Fleet(lab.client, lab.apis), certificate=tmp_path)
+    assert tree.graph["cost"] * (1 - 1e-11) < tree.graph["lower_bound"]
+    gridwise.check(tmp_path)
+
+
+@known_bug("a-copy-of-a-plans-layers-forgets-rented-duct")
+def test_a_copy_of_a_plans_layers_keeps_the_duct_that_it_only_taps(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("roads.csv").write_text('wkt\n"LINESTRING(9 48,9.01 48)"\n')
+    Path("duct.csv").write_text('wkt\n"LINESTRING(9.002 48,9.002 48.002)"\n')
+    Path("tariffs.csv").write_text("class,price\nexisting,2\n*,10\n")
+
+    def quarter(existing, more):
+        Path("sites.csv").write_text(f"id,lat,lon\na,48.002,9.0021\nb,48.0021,9.0021\n{more}")
+        run(f"import --roads roads.csv --sites sites.csv --tariffs tariffs.csv --reach 30 --existing {existing} -o q.stp").check_returncode()
+        run("solve q.stp --geojson q.geojson").check_returncode()
+        return json.loads(Path("q.geojson").read_text())
+
+    Path("copy.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": quarter("duct.csv", "")["features"]}))
+    assert quarter("copy.geojson", "c,48,9.008\n")["cost"] == pytest.approx(quarter("duct.csv", "c,48,9.008\n")["cost"], abs=1)
+
+
 @known_bug("python-refuses-huge-floats")
 def test_huge_floats_get_a_certificate(tmp_path):
     try:

@@ -4,7 +4,7 @@ use crate::blueprint::{Blueprint, no_evidence};
 use crate::disjoint_sets::DisjointSets;
 use crate::evidence::{Reading, Text};
 use crate::format::{self, Amount, Costs, LazyModel, Numbering, ParseError, Scale, Sites, Tolls};
-use crate::graph::{EdgeId, Graph, Vertex};
+use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::presolve::Source;
 use crate::{Assurance, Settings, Start, plan, presolve, tiles};
@@ -314,12 +314,32 @@ impl Instance {
 
     /// Each site that is left out adds its own error to a plan's bounds. With the last of these in place of the
     /// decimals that were asked for, all of them together add less than a tenth of one. Empty if no prize lost a digit.
+    /// After `auto` they are the decimals that a penalty took away.
     pub fn decimals_for_prizes(&self) -> std::ops::Range<u32> {
         let places = self.scale().places;
         let cut = self.sites.prizes.iter().filter(|prize| prize.stated.places() > places).count();
-        let is_asked = matches!(self.settings.rounding, Some(format::Rounding::Decimals(_)));
-        let more = cut.checked_ilog10().filter(|_| is_asked).map_or(0, |digits| digits + 2);
-        places + 1..(places + more).min(self.costs.finest.places) + 1
+        let more = match self.settings.rounding {
+            Some(format::Rounding::Decimals(_)) => cut.checked_ilog10().map(|digits| digits + 2),
+            _ => self.decimals_lost_to_penalties(),
+        };
+        places + 1..(places + more.unwrap_or(0)).min(self.costs.finest.places) + 1
+    }
+
+    /// `auto` rounds until the tolls of every edge fit, as stored jobs need. That may leave a plan no digit at all.
+    fn decimals_lost_to_penalties(&self) -> Option<u32> {
+        /// `auto` leaves about so many unused in any file.
+        const SPARE: u32 = 3;
+        if self.dropped_decimals() == 0 || self.sites.are_plain() {
+            return None;
+        }
+        let tree = format::Model::without_penalties(&self.graph, &self.sites)?.fallback()?;
+        let room = (TOO_DEAR / (tree.cost + 1)).checked_ilog10().filter(|&room| room > SPARE)?;
+        // Zeros before a plan's first digit take no room.
+        let own = tree.edges.iter().filter(|&&edge| (edge as usize) < self.graph.edges().len());
+        let own = Vec::from_iter(own.map(|&edge| self.costs.stated(&self.graph, edge)));
+        let sum: Amount = own.iter().chain(self.sites.prizes.iter().map(|prize| &prize.stated)).sum();
+        let zeros = -sum.to_string().parse::<f64>().ok()?.max(f64::MIN_POSITIVE).log10();
+        Some(room + (zeros as u32).saturating_sub(self.scale().places))
     }
 
     /// Whether a release that knew only these tolls could read the file with so many decimals.

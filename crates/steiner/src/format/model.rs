@@ -72,14 +72,16 @@ impl Model {
         }
         // A peer allows for one model while it reads a file.
         drop(whole);
-        let cheaper = penalties::left_out(file, sites).find_map(|file| {
+        Self::without_penalties(file, sites).unwrap_or_else(|| Self::built(Builder::new(file, sites)))
+    }
+
+    /// `None` if the file has none, or no plan without them.
+    pub fn without_penalties(file: &Graph, sites: &Sites) -> Option<Self> {
+        penalties::left_out(file, sites).find_map(|file| {
             let builder = Builder::new(&file, sites);
-            builder.homes.iter().any(Option::is_some).then(|| Self::built(builder))
-        });
-        cheaper.map_or_else(
-            || Self::built(Builder::new(file, sites)),
-            |model| Self { lacks_penalties: true, ..model },
-        )
+            let has_plan = builder.homes.iter().any(Option::is_some);
+            has_plan.then(|| Self { lacks_penalties: true, ..Self::built(builder) })
+        })
     }
 
     fn built(mut builder: Builder) -> Self {
