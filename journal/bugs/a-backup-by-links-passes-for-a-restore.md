@@ -1,13 +1,16 @@
 # A backup by hard links just before the upgrade makes every disk a copy
 
-Class 5. Fixed. Found by the outside test of the operator's tools.
+Class 5. Cannot be fixed. Found by the outside test of the operator's tools.
 
 **Seen.** The peers of 0.4 were stopped, and backed up with `cp -al`. With one dead machine in `--join`, the upgraded fleet refused until an operator acted.
 
 **Cause.** A directory from before 0.5 has no witnesses. Its files then have two links, and changed after the peer's last write, just as they do after a restore from links.
 
-**Fix.** A restore changes the directory itself, and a backup does not. Linked files are believed if the directory's time of change, which no tool can set, is within a second of the peer's last write, and before theirs.
+**Tried.** A restore changes the directory itself, and a backup does not. So linked files were believed if the directory had changed within a second of the newest record's birth, and before they had.
+[A cancelled job then ran again](a-quick-restore-passed-for-a-backup.md), and that was undone.
 
-**Cost.** If that write took over a second, the disk still passes for a copy, which is the safe side. A restore from links that ends within a second of the newest record that it leaves, and is then backed up by links again, is not noticed.
+**Why it stays.** Making or deleting any backup overwrites the times at which a restore has changed the files, and sets their counts of links. Only the directory's time is left, and a quick restore leaves the same as a slow last write.
 
-**Test.** `a_backup_by_links_before_the_upgrade_is_no_restore` in `peer/src/store/earlier.rs`, and `links_before_the_upgrade_make_a_copy_only_if_some_lead_back` in `tests.rs` beside it.
+It befalls a directory once, and nothing is lost. Back up by copying, or take dead machines out of `--join` for that upgrade.
+
+**Test.** `a_backup_by_links_before_the_upgrade_is_no_restore` in `peer/src/store/earlier.rs`, as an expected failure.

@@ -19,10 +19,6 @@ const STAMP: Duration = Duration::from_micros(1);
 const FIRST_ANCHORED_FORMAT: u8 = 10;
 /// No peer comes by a job and a keeper's place sooner.
 const SHORTEST_LIFE: Duration = Duration::from_millis(100);
-/// From a record's birth to its rename. A slower last write makes a backup by links pass for a restore.
-const LONGEST_WRITE: Duration = Duration::from_secs(1);
-/// One call that links a file into a folder dates the two no further apart.
-const ONE_CALL: Duration = Duration::from_millis(10);
 /// The sticky bit, which a job's file got once its record was there too.
 const PAIRED: u32 = 0o1000;
 
@@ -46,7 +42,6 @@ impl Earlier<'_> {
         };
         let Some((anchored, stamp)) = signs else { return false };
         let last_birth = self.births().map(|(_, born)| born).fold(anchored, Duration::max);
-        let folder = self.origins.folder.changed;
         self.files().all(|(key, file)| {
             let Times { born: Some(born), modified, changed } = (self.origins.times)(&file) else {
                 return false;
@@ -55,9 +50,7 @@ impl Earlier<'_> {
             let is_younger = born > modified + stamp.max(STAMP) && born > anchored;
             let is_unstamped = !stamp.is_zero() && modified + stamp != born && modified > anchored;
             // A peer goes on writing after a backup by hard links, and not after a restore.
-            // And a restore changes the folder, which a backup of a stopped peer leaves as its last write did.
-            let is_backed_up = folder < last_birth + LONGEST_WRITE && changed > folder + ONE_CALL;
-            let is_linked_back = file.nlink() > 1 && changed > last_birth && !is_backed_up;
+            let is_linked_back = file.nlink() > 1 && changed > last_birth;
             // Damage is weighed record by record.
             !(is_younger || is_linked_back || (is_unstamped && intact.iter().any(|(one, _)| *one == key)))
         })
@@ -119,5 +112,7 @@ fn a_backup_by_links_before_the_upgrade_is_no_restore() {
     assert!(earlier.is_original(&[]));
     std::thread::sleep(Duration::from_millis(1100));
     fs::hard_link(folder.join(&names[0]), folder.join("backup")).unwrap();
-    assert!(earlier.is_original(&[]), "a copy");
+    known::fails("a-backup-by-links-passes-for-a-restore", "a copy", || {
+        assert!(earlier.is_original(&[]), "a copy")
+    });
 }

@@ -80,8 +80,8 @@ impl Store {
         durable::create_folder(path, 0o700)?;
         let directory = File::open(path)?;
         lock(&directory)?;
-        let witnesses = Arc::new(Witnesses::new(path, Origins::within(&directory.metadata()?, times)));
         let spare_room = SpareRoom::open(path);
+        let witnesses = Arc::new(Witnesses::new(path, Origins::within(&directory.metadata()?, times)));
         let (set_aside, has_whole_revocations) = Default::default();
         let mut store = Self {
             path: path.to_owned(),

@@ -32,20 +32,18 @@ impl Times {
 pub struct Origins {
     /// Tests play other file systems by it.
     pub times: fn(&Metadata) -> Times,
-    /// As this process found it.
-    pub folder: Times,
+    folder_born: Duration,
 }
 
 impl Origins {
     pub fn within(folder: &Metadata, times: fn(&Metadata) -> Times) -> Self {
-        Self { times, folder: times(folder) }
+        Self { times, folder_born: times(folder).born.unwrap_or_default() }
     }
 
     /// Without births a `chown` passes for a copy, which is the safe side. Inodes' numbers would not do: they are used
     /// again, and some file systems change them at every mount.
     pub fn of(&self, file: &Path) -> io::Result<[u128; 3]> {
         let Times { born, modified, changed } = (self.times)(&fs::symlink_metadata(file)?);
-        Ok([self.folder.born.unwrap_or_default(), born.unwrap_or(changed), modified]
-            .map(|time| time.as_nanos()))
+        Ok([self.folder_born, born.unwrap_or(changed), modified].map(|time| time.as_nanos()))
     }
 }

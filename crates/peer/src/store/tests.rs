@@ -287,21 +287,15 @@ fn an_upgrade_is_no_restore_unless_the_disk_cannot_tell_but_a_backup_from_before
 }
 
 #[test]
-fn links_before_the_upgrade_make_a_copy_only_if_some_lead_back() {
-    for restore in ["", "rm data/*; cp -al backup/. data", "rm data/keepers; ln backup/keepers data"] {
-        for backs_up_again in [false, true] {
-            let machine = anchored(Times::of);
-            let has_births = Times::of(&machine.path("data").metadata().unwrap()).born.is_some();
-            machine.run("cp -al data backup");
-            match backs_up_again {
-                true => machine.run(&format!("sleep 1\n{restore}\nsleep 0.1; cp -al data again")),
-                false => machine.run(restore),
+fn a_restore_from_links_before_the_upgrade_makes_a_copy_however_quick_it_is_and_whatever_follows() {
+    for restore in ["rm data/*; cp -al backup/. data", "rm data/keepers; ln backup/keepers data"] {
+        for next in ["", "cp -al data again", "rm -r older"] {
+            for pause in [0, 1] {
+                let machine = anchored(Times::of);
+                machine.run("cp -al data older; cp -al data backup");
+                machine.run(&format!("sleep {pause}; {restore}; sleep 0.1; {next}"));
+                assert!(machine.is_doubted(), "{restore} after {pause} s, {next}");
             }
-            // A busy machine may have been slower to make it than any peer's write.
-            let [folder, record] =
-                ["data", "data/keepers"].map(|it| Times::of(&machine.path(it).metadata().unwrap()));
-            let can_tell = has_births && folder.changed < record.modified + Duration::from_secs(1);
-            assert_eq!(machine.is_doubted(), !restore.is_empty() || !can_tell, "{restore}, {backs_up_again}");
         }
     }
 }
