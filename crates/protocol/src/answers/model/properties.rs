@@ -10,6 +10,7 @@ const NEVER_BACK: &str =
 const BOTH_ANSWERED: &str = "new keepers can show what the old ones acknowledged";
 const ANSWERED_AFTER_BLACKOUT: &str = "all can crash, and a client still be answered";
 const OLD_DISK: &str = "a read goes back after old disks";
+const HEIR_BELIEVED: &str = "an heir seals an epoch while a snapshot is unheard";
 
 const INTACT_OR_LOST: [Damage; 2] = [Damage::None, Damage::Wiped];
 
@@ -45,6 +46,17 @@ impl Model for Fleet {
                 let has_installed =
                     |gateway: &super::Gateway| gateway.has_proposed && gateway.handover.is_none();
                 state.shown == [true, true] && state.gateways.iter().all(has_installed)
+            }),
+            Property::sometimes(HEIR_BELIEVED, |fleet: &Self, state: &State| {
+                let has_sealed =
+                    |one: &super::Gateway| one.handover.as_ref().is_some_and(|it| !it.is_sealing());
+                let is_heir = |one: &super::Machine| !one.past.ancestors.is_empty();
+                let is_unheard_snapshot = |one: &super::Machine| {
+                    one.process.incarnation > 0 && !is_heir(one) && one.epochs == fleet.first_epochs()
+                };
+                state.machines.iter().any(is_heir)
+                    && state.gateways.iter().any(has_sealed)
+                    && state.machines.iter().any(is_unheard_snapshot)
             }),
             Property::sometimes(ANSWERED_AFTER_BLACKOUT, |_, state: &State| {
                 state.shown.len() == 2 && state.machines.iter().all(|machine| machine.process.incarnation > 0)
@@ -158,7 +170,11 @@ fn no_one_disk_takes_a_read_back_whatever_has_befallen_it() {
 #[test]
 fn heirs_outvote_a_snapshot() {
     let damages = [Damage::OnlyTheProcess, Damage::RolledBack];
-    Fleet { is_staged: true, ..three() }.with_crashes(2, &damages).allows_only(&[BOTH_ANSWERED, OLD_DISK]);
+    Fleet { is_staged: true, ..three() }.with_crashes(2, &damages).allows_only(&[
+        BOTH_ANSWERED,
+        OLD_DISK,
+        HEIR_BELIEVED,
+    ]);
 }
 
 #[test]
