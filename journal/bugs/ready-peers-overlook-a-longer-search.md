@@ -14,6 +14,6 @@ The first fix guessed from the neighbour's summaries, for 12.5 s. It missed a fo
 
 `/readyz` speaks only for neighbours that are well. For a machine that is cut off, down or sick, `may-wipe` asks the machine itself.
 
-**Cost.** One more field in a message, and one comparison for each new link. The neighbours are unready for as long as those reads take, unless that disk reports trouble.
+**Cost.** One more field in a message, and one comparison for each new link. The neighbours are unready for as long as those reads take, unless that disk reports trouble, [as it does after 60 s](one-hung-read-kept-every-peer-unready.md).
 
-**Test.** The first three in `crates/sim/src/tests/returning.rs` fail if the sender names nothing. The fourth, of a running job, passes either way.
+**Test.** The first four in `crates/sim/src/tests/returning.rs` fail if the sender names nothing. That of a running job takes six peers, since three are unready for want of keepers anyway.

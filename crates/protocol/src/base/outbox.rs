@@ -273,7 +273,7 @@ impl Outbox {
 /// The disk, and other effects.
 impl Outbox {
     pub fn read(&mut self, key: Key) {
-        self.reads.begin();
+        self.reads.begin(key, self.now());
         self.emit(Effect::Read(key));
     }
 
@@ -308,9 +308,12 @@ impl Outbox {
         key
     }
 
-    /// Looks for writes that are overdue.
+    /// Looks for writes and reads that are overdue.
     pub fn watch_disk(&mut self) {
         self.judge_disk(self.writes.trouble().is_none());
+        if let Some(message) = self.reads.watch(self.now(), &self.timing) {
+            self.note(Note::Trouble { job: None, message: message.into() });
+        }
     }
 
     fn judge_disk(&mut self, was_well: bool) {

@@ -231,7 +231,7 @@ in_beats! {
     room_turn = 30;
     /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.
     longest_outlook_turn = 1 / 2;
-    /// A worker that has been silent for this long is taken to be wedged, and its work is queued again. So is a write.
+    /// A worker that has been silent for this long is taken to be wedged, and its work is queued again. So is a write or a read.
     wedged = 60;
     /// No worker starts for this long after memory ran short, so that the host can measure again.
     memory_pause = 1;

@@ -1,9 +1,9 @@
 //! A stopped job's progress counts even while a machine has yet to read it, or to offer it.
 
-use super::copies::{ENDLESS, with_job};
+use super::copies::{ENDLESS, fleet, submit, with_job};
 use super::stage::Stage;
 use crate::world::Damage;
-use protocol::{JobId, Key, Reply, Request};
+use protocol::{JobId, Key, NotReady, Reply, Request};
 use std::time::Duration;
 
 fn resume(fleet: &mut Stage, job: JobId, time_limit: Option<Duration>, pause: f64) -> JobId {
@@ -64,8 +64,48 @@ fn however_long_it_takes_to_read() {
     [false, true].into_iter().for_each(|is_forgotten| its_work_outlives_it(is_forgotten, 20));
 }
 
+/// The first machine has just restarted, and is slow to read. The others have keepers enough without it.
+fn six_with_a_slow_reader(seconds_to_read: u64) -> Stage {
+    let mut fleet = fleet(2, ENDLESS, 1 << 10);
+    let job = submit(&mut fleet).unwrap();
+    fleet.wait(30.0);
+    fleet.cut_off(&[0]);
+    fleet.wait(100.0);
+    fleet.world.crash(0, Damage::None);
+    fleet.world.network.heal();
+    stall(&mut fleet, 0, job, seconds_to_read);
+    fleet.world.boot(0);
+    fleet
+}
+
+fn complaints_of_the_others(fleet: &Stage) -> Vec<NotReady> {
+    (1..6).filter_map(|machine| fleet.world.peer(machine).unwrap().readiness().err()).collect()
+}
+
 #[test]
 fn nor_until_they_have_that_of_a_job_that_still_runs() {
+    let mut fleet = six_with_a_slow_reader(40);
+    fleet.wait(5.0);
+    for _ in 0..34 {
+        fleet.wait(1.0);
+        assert_ne!(complaints_of_the_others(&fleet), [], "they are ready before it has read its disk");
+    }
+    fleet.wait(20.0);
+    assert_eq!(complaints_of_the_others(&fleet), []);
+}
+
+#[test]
+fn a_read_that_hangs_is_the_trouble_of_its_own_machine_until_it_ends() {
+    let mut fleet = six_with_a_slow_reader(200);
+    fleet.wait(80.0);
+    assert_eq!(complaints_of_the_others(&fleet), []);
+    assert!(matches!(fleet.world.peer(0).unwrap().readiness(), Err(NotReady::Disk(_))));
+    fleet.wait(140.0);
+    assert_eq!(fleet.world.peer(0).unwrap().readiness(), Ok(()));
+}
+
+#[test]
+fn two_keepers_of_three_are_not_ready_while_the_third_reads_its_disk() {
     let (mut fleet, job) = with_job(ENDLESS);
     fleet.cut_off(&[0]);
     fleet.wait(100.0);
