@@ -32,12 +32,13 @@ locked_by_ended_jobs() {
     running=$(squeue --noheader --all --states=RUNNING,SUSPENDED --format=%A) || return 0
     while IFS= read -r path; do
         job=$(cat "$(job_file "$path")" 2> /dev/null) || continue
-        if [ "$job" = "$SLURM_JOB_ID" ] || ! grep -qxF "$job" <<< "$running"; then is_free "$path" || echo "$path"; fi
+        if [ "$job" = "$SLURM_JOB_ID" ] || ! grep -qxF "$job" <<< "$running"; then is_free "$path" || echo "$job $path"; fi
     done < <(last_used_first)
 }
 STALE=$(locked_by_ended_jobs)
 export STALE
-is_stale() { grep -qxF "$1" <<< "$STALE"; }
+# No longer once another job has taken the directory.
+is_stale() { grep -qxF "$(cat "$(job_file "$1")" 2> /dev/null) $1" <<< "$STALE"; }
 
 # The nodes that this site's directories are named after, the last used first.
 free_directories() {
@@ -79,7 +80,7 @@ supervise() {
     trap is_over=1 TERM INT
     if is_stale "$data"; then
         echo "waiting for the lock that an ended job has left on $data" >&2
-        until [ -n "$is_over" ] || is_free "$data"; do sleep 1; done
+        until [ -n "$is_over" ] || is_free "$data" || ! is_stale "$data"; do sleep 1; done
     fi
     until [ -n "$is_over" ]; do
         data=$(this_or_another "$data")

@@ -88,3 +88,12 @@ fn a_lock_that_outlives_its_job_is_waited_for_and_a_running_jobs_is_not() {
         );
     }
 }
+
+#[test]
+fn a_node_stops_waiting_for_a_lock_that_has_passed_to_another_job() {
+    const PASSES_ON: &str = r#"exec 6< "$3/a-n1"; flock 6; SLURM_JOB_ID=8; squeue() { seq 8 9; }
+        sleep() { echo 9 > "$DATA_ROOT/.job-a-n1"; ((++slept < 300)) || exit 1; }; export -f sleep; export slept=0"#;
+    let desk = Desk::new();
+    assert_eq!(allocate_with("SLURM_JOB_ID=7", &desk, "a", "n1"), ["a-n1"]);
+    assert_eq!(allocate_with(PASSES_ON, &desk, "a", "n2"), ["a-n2"]);
+}
