@@ -80,6 +80,22 @@ impl Keys {
     pub fn read(&self) -> Result<Authority> {
         Authority::read(&self.keys)
     }
+
+    pub fn are_replaced(&self) -> Result<bool> {
+        Ok(!NewKeys::after(&self.keys)?.is_empty())
+    }
+
+    /// The old keys are not tried unasked, since a thief who has them could answer for the fleet.
+    fn explain(&self, mut error: api::Error) -> anyhow::Error {
+        let old = Vec::from_iter(NewKeys::replaced_by(&self.keys).iter().map(|it| it.display().to_string()));
+        if !old.is_empty() && error.message.contains("not of this credential's fleet") {
+            error.message += &format!(
+                ". If the peers have yet to restart with the new keys, give --keys {}",
+                old.join(" or ")
+            );
+        }
+        error.into()
+    }
 }
 
 /// A slip of the hand must not cost the only copy of a secret.
@@ -164,10 +180,12 @@ impl Audience {
 
     pub fn tell(&self, keys: &Keys, statements: &[String]) -> Result<Revoked> {
         let (authority, mut lines) = (keys.read()?, statements.to_vec());
-        if let Some(new) = NewKeys::after(&keys.keys)? {
+        for new in NewKeys::after(&keys.keys)? {
             lines.extend(new.countersign(&authority, statements)?);
         }
-        Ok(self.ask(authority.credential(String::new())?, async |client| client.revoke(&lines).await)??)
+        let reply =
+            self.ask(authority.credential(String::new())?, async |client| client.revoke(&lines).await)?;
+        reply.map_err(|error| keys.explain(error))
     }
 
     /// Whether a peer says at once that it is revoked. A fleet that is down must not stop a user from being added.

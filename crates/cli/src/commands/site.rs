@@ -35,6 +35,10 @@ enum Action {
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     match args.action {
         Action::Add { names, keys } => {
+            anyhow::ensure!(
+                !keys.are_replaced()?,
+                "--rekey has replaced these keys, and the new files would lack the site: restart the peers with those, and add it then"
+            );
             keys.change(|authority| names.iter().try_for_each(|name| authority.add_site(name)))?;
             show::line(format!("The sites are now {}.", keys.read()?.sites()?))?;
             show::line("Start the new peers with fleet.toml as it is now, or with new files of their own.")?;

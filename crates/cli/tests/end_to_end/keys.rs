@@ -255,3 +255,34 @@ fn so_does_all_that_the_old_keys_end_though_the_new_files_were_handed_out_before
     (0..2).for_each(|peer| fleet.start(peer));
     fleet.ask_as("again", &fleet.api(1), &format!("result {job} --wait")).exits(0);
 }
+
+#[test]
+fn a_revocation_after_two_rekeyings_covers_the_files_of_either() {
+    for handed_out in [0, 1] {
+        let mut fleet = Fleet::of("a");
+        run(&fleet, "user add ann --role admin -o ann.toml").exits(0);
+        let [first, second] = [(); 2].map(|()| {
+            let said = fleet.desk.run("init . --rekey").exits(0).stdout;
+            said.split_whitespace().last().unwrap().to_owned()
+        });
+        let folder = [&second, "."][handed_out];
+        let files = ["fleet.toml", "client.toml", "users/ann.toml"];
+        let files = files.map(|name| (name, fleet.desk.read(&format!("{folder}/{name}"))));
+        fleet.desk.run(&format!("user revoke ann --keys {first} --peer {}", fleet.api(0))).exits(0);
+        fleet.kill(0);
+        files.iter().for_each(|(name, text)| fleet.desk.write(name, text));
+        fleet.start(0);
+        fleet.ask("status").exits(0);
+        assert_eq!(list_as(&fleet, "users/ann", 0), 401, "{folder}");
+    }
+}
+
+#[test]
+fn the_wrong_keys_are_refused_between_rekeying_and_the_restart() {
+    let fleet = Fleet::of("a");
+    let said = fleet.desk.run("init . --rekey").exits(0).stdout;
+    let old = said.split_whitespace().last().unwrap();
+    let plain = format!("user revoke shared --keys . --peer {}", fleet.api(0));
+    fleet.desk.run(&plain).complains(4, &format!("give --keys {old}"));
+    fleet.desk.run(&format!("site add b --keys {old}")).complains(2, "the new files would lack the site");
+}

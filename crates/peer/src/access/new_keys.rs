@@ -6,22 +6,35 @@
 use super::Authority;
 use super::statement::Statement;
 use anyhow::{Context, Result};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 /// Begins the name of the old keys' folder, which is within that of the new.
 pub(super) const OLD_KEYS: &str = "before-rekey-";
 
+fn is_old(directory: &Path) -> bool {
+    directory.file_name().is_some_and(|name| name.to_string_lossy().starts_with(OLD_KEYS))
+}
+
 pub struct NewKeys(PathBuf);
 
 impl NewKeys {
-    /// Those that have replaced the keys in this directory.
-    pub fn after(directory: &Path) -> Result<Option<Self>> {
+    /// All that have replaced the keys in this directory. The files of any may have been handed out.
+    pub fn after(directory: &Path) -> Result<Vec<Self>> {
         let old = directory.canonicalize().with_context(|| directory.display().to_string())?;
-        let is_old = old.file_name().is_some_and(|name| name.to_string_lossy().starts_with(OLD_KEYS));
-        match old.parent().filter(|new| is_old && new.join(Authority::FILE).exists()) {
-            Some(new) if Authority::read(new)?.id == Authority::read(&old)?.id => Ok(Some(Self(new.into()))),
-            _ => Ok(None),
+        let Some(newest) = old.parent().filter(|_| is_old(&old)) else { return Ok(Vec::new()) };
+        let later = Self::replaced_by(newest).into_iter().filter(|one| *one > old).chain([newest.into()]);
+        let (id, mut all) = (Authority::read(&old)?.id, Vec::new());
+        for new in later.filter(|one| one.join(Authority::FILE).exists()) {
+            all.extend((Authority::read(&new)?.id == id).then_some(Self(new)));
         }
+        Ok(all)
+    }
+
+    /// Where the keys are that came before those in this directory, the oldest first.
+    pub fn replaced_by(directory: &Path) -> BTreeSet<PathBuf> {
+        let entries = directory.read_dir().into_iter().flatten().flatten();
+        entries.map(|entry| entry.path()).filter(|path| is_old(path)).collect()
     }
 
     /// What the fleet must store beside these `lines`, which the `old` keys have signed.
