@@ -138,6 +138,19 @@ fn records_change_only_with_the_format() {
     compare(&format!("disk-{DISK_FORMAT}"), lines);
 }
 
+/// Writing today's files anew would hide a change, for as long as today's format is a released one.
+#[test]
+fn no_released_format_has_been_described_anew() {
+    for (format, digest) in [
+        (9, "8a4780486be1bae5f55c8c4aa7f5e599"),
+        (10, "4ba1b509cd3bbf33cc07018b55d18f36"),
+        (11, "145a2aab5ec041d0b81388a1dfdb786a"),
+    ] {
+        let found = Digest::of(&fs::read(file(&format!("disk-{format}"))).unwrap());
+        assert!(Some(found) == digest.parse().ok(), "disk-{format}.txt is now {found}: raise `DISK_FORMAT`");
+    }
+}
+
 /// Their files are never written again. Today's types may have gained variants and neighbours.
 #[test]
 fn records_of_every_earlier_format_are_read_as_they_were_written() {

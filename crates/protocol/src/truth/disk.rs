@@ -31,7 +31,7 @@ pub struct JobRecord {
     #[serde(deserialize_with = "last_since::<10, _, _>")]
     pub upload: Option<Upload>,
     /// A forgotten job's last verdict, until its heir has stored that, and whether it is unread.
-    #[serde(deserialize_with = "last_since::<11, _, _>")]
+    #[serde(deserialize_with = "since::<12, _, _>")]
     pub bequest: Option<(Verdict, bool)>,
 }
 

@@ -39,10 +39,12 @@ impl Upload {
 
 #[test]
 fn a_record_that_ends_before_it_is_read() {
-    use crate::base::record::{seal, unseal};
+    use crate::base::{codec::encode, disk_format::decode};
     let fields =
         (crate::Spec::blank(0), crate::base::verdict::Verdict::default(), false, None::<()>, None::<()>);
-    let upload = |record: crate::Bytes| unseal::<super::JobRecord>(&record).unwrap().upload;
-    assert_eq!(upload(seal(&fields)), None);
-    assert_eq!(upload(seal(&(fields, Some(Upload::Stored)))), Some(Upload::Stored));
+    let upload = |record: Vec<u8>| decode::<super::JobRecord>(&record).unwrap().upload;
+    for format in [10u8, 11] {
+        assert_eq!(upload(encode(&(format, &fields))), None);
+        assert_eq!(upload(encode(&(format, &fields, Some(Upload::Stored)))), Some(Upload::Stored));
+    }
 }
