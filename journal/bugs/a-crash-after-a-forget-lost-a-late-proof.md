@@ -15,4 +15,5 @@ No crash was found to undo an acknowledged deletion or to leave data behind, bef
 **Test.** sim, `heirs`: `a_late_proof_outlives_a_crash_just_after_its_deletion_is_stored` and `a_late_proof_that_is_only_on_the_disk_is_read_before_the_deletion_replaces_it`.
 `forgetting` crashes one, two or all peers at 120 moments of a deletion, and then looks at every disk.
 
-**Cost.** Forgetting an unproved job takes one more small write at each peer, and may take a read. Its tree stays on the disk as long as its ledgers do. If that read fails, the deletion goes ahead without the tree.
+**Cost.** Forgetting an unproved job takes one more small write at each peer, and may take a read. Its tree stays on the disk as long as its ledgers do. If that read fails, or [the disk refuses the longer record](a-large-tree-kept-full-disks-from-forgetting.md), the deletion goes ahead without the tree.
+Records have [format 12](a-released-format-changed-under-its-number.md).

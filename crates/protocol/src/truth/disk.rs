@@ -109,6 +109,8 @@ pub(super) type RecordVersion = (Mark, bool, Option<PriorityChange>, Upload, boo
 pub struct Disk {
     file: Slot<()>,
     record: Slot<RecordVersion>,
+    /// A deletion is what empties a full disk, so it then goes ahead while the bequest waits in memory.
+    pub(super) has_refused_bequest: bool,
     /// In steps of the time limit.
     age: Slot<u128>,
     /// From the boot until the disk has said what age it holds.
@@ -240,7 +242,12 @@ impl Disk {
 
     pub fn on_written(&mut self, key: Key, synced: bool, out: &mut Outbox) {
         match key {
-            Key::Job(_) => self.record.written(synced, out),
+            Key::Job(_) => {
+                let [had, has] =
+                    [self.record.stored, self.record.writing].map(|it| matches!(it, Some((.., true))));
+                self.has_refused_bequest |= !synced && has && !had;
+                self.record.written(synced, out);
+            }
             Key::Age(_) => self.age.written(synced, out),
             Key::File(_) => self.file.written(synced, out),
             _ => self.progress.on_written(synced, out),

@@ -52,6 +52,28 @@ fn no_crash_during_a_deletion_undoes_it_or_leaves_data_behind() {
     assert!((60..120).contains(&acknowledged), "{acknowledged} crashes came after the answer");
 }
 
+#[test]
+fn disks_with_no_room_for_a_tree_still_forget_a_job_that_was_resumed_in_vain() {
+    let (mut twin, line) = ended_line(1 << 20, 0);
+    let job = line[0];
+    twin.view_after(Request::Forget { job });
+    twin.wait(10.0);
+    let bare = twin.world.machines[0].disk.get(Key::Job(job)).unwrap().len();
+
+    let (mut fleet, _) = ended_line(1 << 20, 0);
+    fleet.wait(5.0);
+    fleet.world.machines.iter_mut().for_each(|machine| machine.disk.room = Some(bare + 4));
+    fleet.world.tell(0, Event::Request(FORGET + 1, Request::Resume { job, time_limit: None, gap_ppm: None }));
+    fleet.wait(5.0);
+    fleet.world.tell(0, Event::Request(FORGET, Request::Forget { job }));
+    fleet.wait(15.0);
+    for disk in fleet.world.machines.iter().map(|machine| &machine.disk) {
+        assert!(disk.get(Key::File(job)).is_none(), "no room was made");
+        assert!(protocol::is_tombstone(disk.get(Key::Job(job)).unwrap()));
+    }
+    assert_eq!(fleet.status_at(0, job), Some(Status::Forgotten));
+}
+
 /// Each restart is a change of the keepers.
 fn change_keepers_often(fleet: &mut Stage) {
     for machine in [0, 2, 1, 3] {

@@ -265,7 +265,7 @@ impl Job {
             elapsed: self.elapsed(out),
             spec: &self.spec,
             verdict,
-            bequest: self.bequest.as_deref(),
+            bequest: self.bequest.as_deref().filter(|_| self.stores_bequest()),
             file: &self.file,
             plans: &mut self.plans,
             is_acknowledged: self.acknowledged.covers(self.verdict.mark()),

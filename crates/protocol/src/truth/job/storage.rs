@@ -81,7 +81,11 @@ impl Job {
         let has_shown_tree =
             self.is_running() && mark.needed_the_file() && !self.acknowledged.lacks_answer_of(mark);
         let is_acknowledged = has_shown_tree || self.has_acknowledged_end();
-        (mark, is_acknowledged, self.priority_change, self.upload_beside(mark), self.bequest.is_some())
+        (mark, is_acknowledged, self.priority_change, self.upload_beside(mark), self.stores_bequest())
+    }
+
+    pub(super) fn stores_bequest(&self) -> bool {
+        self.bequest.is_some() && !self.disk.has_refused_bequest
     }
 
     /// Its record must be stored.
