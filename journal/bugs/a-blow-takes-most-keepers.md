@@ -15,7 +15,7 @@ So every machine must be a keeper. Nothing that is stored forbids it, but raisin
 - Every keeper probes all the others, which would be 800,000 probes a beat. A sample would have to say who is missing.
 - An epoch names each keeper's boot, so each restart is a handover and a sync everywhere. Epochs would have to travel as differences, and restarts be taken in together.
 
-**Tried.** Every machine as a keeper, with nothing else changed, on the branch `more-keepers-and-a-horizon`. Three simulated sites run one job, and then lose the most keepers that leave a majority of the machines.
+**Tried.** Every machine as a keeper, with nothing else changed, in [a patch](more-keepers-and-a-horizon.patch). Three simulated sites run one job, and then lose the most keepers that leave a majority of the machines.
 
 | Machines a site | Keepers | Between sites, each second | With a read a second | After the blow |
 |---|---|---|---|---|

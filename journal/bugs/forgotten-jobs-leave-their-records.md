@@ -1,6 +1,6 @@
 # Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory
 
-Class 4. Cannot be fixed: something must stay of each. It has been made smaller, and could be smaller still.
+Class 4. Open. It has been made smaller. Some bytes of each must stay, but they need be neither a file nor in memory.
 
 **Seen.** In [the soak](../runs/soak-of-jobs.md) of 20,000 jobs a peer's peak rose from 34 to 53 MiB. It now rises to 48.
 
@@ -35,14 +35,15 @@ The records still count against `--memory`. A peer of 96M was at half of that af
 2. Now and then a handover raises the generation. Its seal lists every job that may have been acknowledged, and the new keepers refuse other jobs of the old generations. Those that are not forgotten are the exceptions.
 3. Peers spread that record, delete what it covers, and answer an old disk's offer from it.
 
-Its rule was built in a short form, on the branch `more-keepers-and-a-horizon`: a keeper drops the records of earlier epochs, and takes an unknown job of those for forgotten.
+Its rule was built in a short form, in [a patch](more-keepers-and-a-horizon.patch): a keeper drops the records of earlier epochs, and takes an unknown job of those for forgotten.
 It loses an acknowledged job. Two sites come back from snapshots while the third is dark, so their handovers miss that job, and nothing tells them so. When the third returns with the last copy, today's fleet shows it as `optimal` again.
 With the rule no peer answers for it, nor for the job that really was forgotten. `an_old_job_that_no_handover_has_listed_comes_back_and_a_forgotten_one_does_not`, in the simulator's `forgetting`, is that scene.
 
-**Why no design will do.** Take a disk that is away with n jobs. Through snapshots or a `recover`, the rest may have lost any of those, and forgotten all the others. When the disk returns they must keep the first kind and delete the second.
+**Why no design leaves nothing.** Take disks that are away with n jobs. Through snapshots or a `recover`, the rest may have lost any of those, and forgotten all the others. When the disks return they must keep the first kind and delete the second.
 So their state must differ for each of the 2^n cases, which takes n bits, while they hold no job.
 
 It needs no fault either. One ticket serves for any number of files, for ever. With the file of a forgotten job it must give that job, as forgotten, and with any other a new one. So the fleet must hold that set of hashes exactly, at nearly 16 bytes each.
 Tickets that expire would lift only this second bound.
 
-Between those 16 bytes and today's 0.4 KB and one file there is room. Peers would have to take a deletion without its spec, and witnesses to count the entries of one file. That has not been tried.
+Both bounds are on what is stored, and neither is on memory. One sorted file of ids, searched on the disk, would meet them with flat memory and 16 MB for a million jobs.
+Peers would have to take a deletion without its spec and wait for a read before they take an unknown job, and witnesses to count the entries of that file. That has not been tried.
