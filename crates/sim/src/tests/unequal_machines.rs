@@ -68,9 +68,12 @@ fn presolved_of_due(shape: Shape) -> f64 {
 #[test]
 fn a_shared_presolve_gets_about_half_of_the_threads_beside_a_batch() {
     let uneven: [Shape; 3] = [&[&[1; 4], &[1; 4]], &[&[1; 6], &[1], &[1]], &[&[1], &[1; 6], &[1]]];
-    let parts = Vec::from_iter(uneven.iter().chain(&SHAPES[..6]).map(|shape| presolved_of_due(shape)));
-    // Its time includes the round trips to other sites, at each turn and each round.
-    assert!(parts.iter().all(|part| (0.65..1.15).contains(part)), "{parts:.2?}");
+    for shape in uneven.iter().chain(&SHAPES[..6]) {
+        // Only unequal machines are known to fall short, which the next test shows.
+        let are_equal = shape.concat().iter().all(|&threads| threads == shape[0][0]);
+        let (least, part) = (if are_equal { 0.9 } else { 0.7 }, presolved_of_due(shape));
+        assert!((least..1.15).contains(&part), "{part:.2} on {shape:?}");
+    }
 }
 
 #[test]
