@@ -60,7 +60,7 @@ def test_a_price_with_routes_and_a_cost_with_a_comma_are_refused_for_what_they_a
 def test_a_field_of_the_other_kind_of_plan_is_not_dropped(page):
     for field, files, label in ("price_per_km", ROADS, "Price a km"), ("sites_layer", BETWEEN_TOWNS, "sheet of sites"):
         page.click("#new-job")
-        page.evaluate("document.querySelector('#upload details').open = true")
+        page.evaluate("document.querySelectorAll('#upload details').forEach((own) => (own.open = true))")
         page.fill(f"[name={field}]", "5")
         upload(page, **files)
         expect(page.locator("#upload-error")).to_contain_text(f"{label}” is only for")

@@ -10,4 +10,4 @@ Class 1. Fixed.
 
 **Test.** `no_row_is_turned_off_by_what_may_be_a_remark` in `crates/maps/tests/imports/tariffs.rs`.
 
-**Cost.** A sound row for an unusual attribute that no road of this map has is refused, until the sheet has the same row without it. Remarks under a heading that some road does have, such as `name`, still count as conditions, and give the finding `unused_tariff`.
+**Cost.** A sound row for an unusual attribute that no road of this map has is refused, until the sheet has the same row without it. Remarks under a heading that some road does have, such as `name`, are [another bug](a-tariffs-label-turned-it-off.md).

@@ -25,22 +25,33 @@ pub fn split(path: &Path) -> (PathBuf, Option<String>) {
     parts.map_or((path.into(), None), |(file, layer)| (file.into(), Some(layer.into())))
 }
 
+/// The file that Windows would find under this name.
+fn in_any_case(path: PathBuf) -> Option<PathBuf> {
+    if path.exists() {
+        return Some(path);
+    }
+    let wanted = path.file_name()?.to_string_lossy().to_lowercase();
+    let names = std::fs::read_dir(path.with_file_name(".")).ok()?.flatten().map(|entry| entry.file_name());
+    names
+        .filter(|name| name.to_string_lossy().to_lowercase() == wanted)
+        .min()
+        .map(|name| path.with_file_name(name))
+}
+
 impl Opened {
     pub fn new(path: &Path) -> Result<Self> {
         let (path, layer) = split(path);
         let read = |path: &Path| {
             let name = path.display().to_string();
-            std::fs::read(path).context(name.clone()).map(|bytes| (name, bytes))
+            std::fs::read(path).context(name.clone()).map(|bytes| (name, maps::plain_json(bytes)))
         };
         let mut files = vec![read(&path)?];
         match Format::of(&files[0].1) {
             Some(Format::Shapefile) => {
-                let beside = ["dbf", "DBF", "shx", "SHX", "prj", "PRJ", "cpg", "CPG"]
-                    .map(|extension| path.with_extension(extension));
-                beside
-                    .iter()
-                    .filter(|path| path.exists())
-                    .try_for_each(|path| read(path).map(|file| files.push(file)))?;
+                let mut beside = ["dbf", "shx", "prj", "cpg"]
+                    .into_iter()
+                    .filter_map(|own| in_any_case(path.with_extension(own)));
+                beside.try_for_each(|path| read(&path).map(|file| files.push(file)))?;
             }
             Some(Format::GeoPackage) => crate::output::ensure_closed(&path)?,
             _ => {}

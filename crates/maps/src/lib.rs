@@ -35,6 +35,7 @@ pub use model::notes::{brief_notes, may_lack_notes, notes};
 pub use model::order::ensure_legend_fits;
 pub use parallel::drop_aside;
 pub use plan::Atlas;
+pub use read::encoding::plain_json;
 pub use read::gis;
 pub use read::given::Given;
 pub use read::table::{DecimalMark, Hints, Renames};

@@ -9,7 +9,7 @@ const COLUMNS = "id name premises revenue lat lon x y serve required source from
 const ROAD_NUMBERS = ["reach", "drops", "longest_drop", "snap"];
 const COMPANIONS = ["dbf", "shx", "prj", "cpg"];
 /** Parts of a Shapefile that hold nothing new. */
-const INDEXES = ["sbn", "sbx", "qix", "qmd", "xml"];
+const INDEXES = "sbn sbx qix qmd qml qpj xml ain aih atx cst fix idx ixs mxs".split(" ");
 
 export const stem = (file) => file.name.replace(/(\.osm)?\.[^.]*$/, "");
 const extension = (file) => file.name.split(".").at(-1).toLowerCase();
@@ -26,7 +26,7 @@ const inBase64 = (file) =>
 async function datasets([...files], layer) {
   const isPartOf = (main, file) =>
     extension(main) === "shp" &&
-    [stem(main), main.name].includes(stem(file)) &&
+    [stem(main), main.name].some((name) => name.toLowerCase() === stem(file).toLowerCase()) &&
     [...COMPANIONS, ...INDEXES].includes(extension(file));
   const dataset = async (main) => {
     const sent = { name: main.name, base64: await inBase64(main), layer: layer || undefined };
@@ -81,6 +81,7 @@ const NEEDS = [
   [["roads"], "a plan along roads", [...ROAD_NUMBERS, "transit", "roads_layer", "sites_layer"]],
   [["towns"], "proposed routes between towns", ["price_per_km", "junctions"]],
   [["avoid"], "areas to avoid", ["avoid_layer"]],
+  ...["tariffs", "barriers", "towns", "routes"].map((file) => [[file], `a file of ${file}`, [`${file}_layer`]]),
   [["roads", "towns"], "roads or towns", ["crs", "attribution", "decimal_mark", "built"]],
 ];
 

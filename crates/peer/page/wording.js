@@ -7,6 +7,7 @@ const PHRASES = [
   [/\. Its --stale-revocations says[^.]*/g, ""],
   [/--column (\w+)=HEADING/g, "“$1” under “Names of columns”"],
   [/--column (\w+)=none/g, "“none” for “$1” under “Names of columns”"],
+  [/as FILE:(SHEET|LAYER|MEMBER)/g, "under “Layers and sheets” or beside its file"],
   [/--built VALUE/g, "--built"],
   [/a larger --memory/g, "more memory"],
   [/--memory/g, "the operator"],

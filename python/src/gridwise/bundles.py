@@ -63,7 +63,7 @@ class Bundles(Instance[Node]):
 
     def edges_of(self, route: Any) -> list[tuple[Edge, list[Pair]]]:
         """All that join two nodes, or with a key only that one."""
-        name = tuple(route)
+        name = () if isinstance(route, str) else tuple(route)
         if len(name) not in (2, 2 + self._graph.is_multigraph()):
             raise ValueError(f"a route is its two ends, and in a multigraph perhaps a key, and not {route!r}")
         bundle = self._bundles.get(self._ends(name), [])

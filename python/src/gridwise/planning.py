@@ -69,8 +69,6 @@ def curve(
     where: dict[str, Any] = {"local": True}
     if isinstance(on, Fleet):
         where = {"client": on.client, "peer": on.peers, "patience": on.patience}
-    if isinstance(phases := flags.get("phases"), Iterable) and not isinstance(phases, str):
-        flags["phases"] = ", ".join(map(str, phases)) or None
     arguments = as_flags({"coverage": coverage, "budget": budget, "json": True, **where, **flags})
     code, printed, said = (on if isinstance(on, Local) else Local()).call(["curve", Path(file).absolute(), *arguments])
     if code not in (0, UNPROVED):
@@ -79,7 +77,9 @@ def curve(
 
 
 def as_flags(flags: Mapping[str, Any]) -> list[str]:
-    """A list repeats its flag. `None` and `False` leave it out."""
+    """A list repeats its flag, but for `phases`. `None` and `False` leave it out."""
+    if isinstance(phases := flags.get("phases"), Iterable) and not isinstance(phases, str):
+        flags = {**flags, "phases": ", ".join(map(str, phases)) or None}
     return [
         f"--{name.replace('_', '-')}" + ("" if each is True else f"={each}")
         for name, value in flags.items()

@@ -129,17 +129,15 @@ class Study:
 
     def draw(self, plan: Plan, path: str | Path) -> None:
         """Writes it and the first plan on one map, as .geojson or .gpkg. The instance must have been imported."""
-        answers = [self._path(each.name, "json") for each in (self.plan, plan)]
-        self._ask("compare", *answers, "--gpkg" if Path(path).suffix == ".gpkg" else "--geojson", path)
+        answers = [self._answer(each) for each in (self.plan, plan)]
+        self._ask("compare", *answers, "--gpkg" if Path(path).suffix.lower() == ".gpkg" else "--geojson", path)
 
     def write(self, plan: Plan, **flags: Any) -> None:
         """Writes its files, as `gridwise plan` does with these flags, such as `gpkg`, `bill` and `optical_reach`.
 
         `phases` is a list of budgets.
         """
-        if isinstance(flags.get("phases"), list | tuple):
-            flags["phases"] = ", ".join(map(str, flags["phases"]))
-        self._ask("plan", self._path(plan.name, "stp"), self._path(plan.name, "json"), *as_flags(flags))
+        self._ask("plan", self._path(plan.name, "stp"), self._answer(plan), *as_flags(flags))
 
     def layers(self, plan: Plan, **flags: Any) -> dict[str, list[dict[str, Any]]]:
         """The rows of its `cables`, `sites` and `bill`, such as `pandas.DataFrame` takes. The instance must have places."""
@@ -219,6 +217,11 @@ class Study:
             raise ValueError(self._with_nodes(complaint))
         return [json.loads(line, parse_float=Decimal) for line in printed.splitlines()]
 
+    def _answer(self, plan: Plan) -> Path:
+        if plan not in self.plans:
+            raise ValueError(f"{plan.name!r} is a plan of another study")
+        return self._path(plan.name, "json")
+
     def _path(self, name: str, kind: str) -> Path:
         """Of the study's own copy, since another study may write to its `folder`."""
         return Path(self._scratch.name, f"{name}.{kind}")
@@ -246,5 +249,7 @@ def _route(route: Route) -> str:
 def _terms(terms: Any) -> str:
     if terms in ("serve", "skip", "source", "never"):
         return str(terms)
+    if str(terms) in ("True", "False"):
+        raise ValueError(f'write "serve", "skip" or an amount, and not {terms}')
     ensure_amount(terms, "a change has the amount")
     return str(as_decimal(terms))

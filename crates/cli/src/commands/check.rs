@@ -79,7 +79,11 @@ pub fn run(args: Args) -> Result<Exit> {
     };
     let check = || {
         let (_, bytes) = steiner::format::start::split(&bytes);
-        let read = || input::read_answer(&std::fs::read(&args.answer)?, &name, |claim: &Claim| &claim.name);
+        let read = || {
+            input::read_answer(&maps::plain_json(std::fs::read(&args.answer)?), &name, |claim: &Claim| {
+                &claim.name
+            })
+        };
         let claim = read().with_context(|| args.answer.display().to_string())?;
         let open = |path: &PathBuf| File::open(path).with_context(|| path.display().to_string());
         let proof = args.certificate.as_ref().map(open).transpose()?;

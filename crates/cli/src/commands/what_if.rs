@@ -208,9 +208,11 @@ fn show_difference(
     let comparison = Comparison::new(old, &new, &Budget::unlimited())?;
     if let Some(path) = map {
         ensure!(atlas.is_geographic(), "--changes needs an instance that was imported, with its places");
-        output::write(path, |out| match path.extension().is_some_and(|extension| extension == "gpkg") {
-            true => comparison.write_geopackage(out),
-            false => comparison.write_geojson(out),
+        output::write(path, |out| {
+            match path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gpkg")) {
+                true => comparison.write_geopackage(out),
+                false => comparison.write_geojson(out),
+            }
         })?;
     }
     match answer.edges.is_some() && atlas.is_geographic() {

@@ -7,6 +7,7 @@ use crate::plan::twins::{self, Identity, SAME_METRES};
 use crate::read::gis::{Feature, Fields, Geometry, PREMISES_BEYOND, Shape, is_dropped, is_of_plan};
 use crate::read::place::Place;
 use crate::read::site::Site;
+use crate::read::tags::status::Status;
 use indexmap::IndexMap;
 
 /// From the middle of a large building to the end of its drop.
@@ -53,13 +54,17 @@ impl Customer {
     }
 }
 
-/// `cables` and `customers` are those of each file.
+/// `cables`, `statuses` and `customers` are those of each file.
 pub fn mark(
     sites: &mut [Site],
     cables: &[Vec<(Geometry, Feature)>],
+    statuses: &[Vec<Status>],
     customers: Vec<Vec<Customer>>,
     reach: Option<f64>,
 ) -> Result<(), Crowded> {
+    let dark = Vec::from_iter(cables.iter().zip(statuses).map(|(own, statuses)| dark_ends(own, statuses)));
+    let without_sites = || dark.iter().zip(&customers).filter(|own| own.1.is_empty());
+    let dark_apart: HashSet<_> = without_sites().flat_map(|own| own.0).cloned().collect();
     let alone = cables.iter().zip(&customers).filter(|own| own.0.is_empty() && !own.1.is_empty());
     let mut alone = Vec::from_iter(alone.map(|(_, own)| own));
     let mut parts =
@@ -81,7 +86,8 @@ pub fn mark(
             Some(ends) if ends.is_empty() => {}
             Some(ends) => {
                 let named = named(&ends, sites)?;
-                let pairs = connect(sites, &named, |_| true)?;
+                let pairs =
+                    connect(sites, &named, |twin| !named[twin].id.iter().any(|id| dark_apart.contains(id)))?;
                 let known = pairs.iter().filter_map(|&[site, twin]| Some((named[twin].id.as_ref()?, site)));
                 if !alone.iter().any(|own| are_of_one_plan(own, &ends)) {
                     doubt(sites, &ends, &known.collect(), reach)?;
@@ -90,12 +96,35 @@ pub fn mark(
             None => sites.iter_mut().for_each(|site| site.may_be_connected = true),
         }
     }
-    for own in customers.into_iter().filter(|own| !own.is_empty()) {
-        let (earlier, is_served): (Vec<_>, Vec<_>) =
-            own.into_iter().map(|own| (own.identity, own.served_at.is_some())).unzip();
+    for (file, own) in customers.into_iter().enumerate().filter(|(_, own)| !own.is_empty()) {
+        let dark = if cables[file].is_empty() { &dark_apart } else { &dark[file] };
+        let (earlier, is_served): (Vec<_>, Vec<_>) = own
+            .into_iter()
+            .map(|own| (own.identity, own.served_at.is_some_and(|end| !dark.contains(&end))))
+            .unzip();
         connect(sites, &earlier, |twin| is_served[twin])?;
     }
     Ok(())
+}
+
+/// The ends of a plan's cables that lie beyond one that is not built.
+fn dark_ends(cables: &[(Geometry, Feature)], statuses: &[Status]) -> HashSet<String> {
+    let is_unbuilt = |status: &Status| matches!(status, Status::Unbuilt(_));
+    let (mut dark, mut left, mut onward) = (HashSet::default(), Vec::new(), HashMap::<_, Vec<_>>::default());
+    let cables = if statuses.iter().any(is_unbuilt) { cables } else { &[] };
+    for ((_, cable), status) in cables.iter().zip(statuses) {
+        let fields = cable.attributes.fields();
+        if let (true, [Some(from), Some(to)]) =
+            (is_of_plan(&fields), ["from", "to"].map(|end| fields.text(&[end])))
+        {
+            if is_unbuilt(status) { left.push(to) } else { onward.entry(from).or_default().push(to) }
+        }
+    }
+    while let Some(end) = left.pop() {
+        left.extend(onward.remove(&end).into_iter().flatten());
+        dark.insert(end);
+    }
+    dark
 }
 
 /// Returns the pairs of a site and an earlier one that are the same.

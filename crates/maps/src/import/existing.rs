@@ -68,7 +68,7 @@ pub fn statuses(
 
 /// A plan has a copy of each duct that it uses, as that was then. Where a layer of cable is given too, the layer says whose it
 /// is now, and whether it is still there. Returns a note of how many copies were taken out for that.
-pub fn prefer_layers(files: &mut [Cables]) -> Result<Option<String>, Crowded> {
+pub fn prefer_layers(files: &mut [Cables], statuses: &mut [Vec<Status>]) -> Result<Option<String>, Crowded> {
     let is_drop = |fields: &Fields| fields.text(CLASS).is_some_and(|class| is_same_word(&class, DROP));
     let (mut lines, mut has_copies) = ([Vec::new(), Vec::new()], false);
     for (geometry, cable) in files.iter().flatten() {
@@ -82,12 +82,15 @@ pub fn prefer_layers(files: &mut [Cables]) -> Result<Option<String>, Crowded> {
         return Ok(None);
     }
     let (layers, mut count) = (lines.map(|own| Cover::new(own.into_iter())), 0);
-    for cables in files {
-        for (geometry, cable) in std::mem::take(cables) {
+    for (cables, statuses) in files.iter_mut().zip(statuses) {
+        for ((geometry, cable), status) in std::mem::take(cables).into_iter().zip(std::mem::take(statuses)) {
             let fields = cable.attributes.fields();
             match is_borrowed(&fields) && lies_on(&geometry, &layers[usize::from(is_drop(&fields))])? {
                 true => count += 1,
-                false => cables.push((geometry, cable)),
+                false => {
+                    cables.push((geometry, cable));
+                    statuses.push(status);
+                }
             }
         }
     }
@@ -96,14 +99,20 @@ pub fn prefer_layers(files: &mut [Cables]) -> Result<Option<String>, Crowded> {
     }))
 }
 
-/// A plan from 0.3 does not say whether its existing cable is a duct, or the trench of a plan before it. Fails if that decides
-/// a rent, and no other file has that cable.
-pub fn require_owners(names: &[Dataset], files: &[Cables], tariffs: &Tariffs) -> Result<(), ImportError> {
+/// A plan from 0.3 does not say whether its existing cable is a duct, or the trench of a plan before it. Nor does one whose
+/// `status` was overwritten. Fails if that decides a rent, and no other file has that cable.
+pub fn require_owners(
+    names: &[Dataset],
+    files: &[Cables],
+    statuses: &[Vec<Status>],
+    tariffs: &Tariffs,
+) -> Result<(), ImportError> {
+    let is_edited = |fields: &Fields| fields.text(&["status"]).as_deref() != Some(EXISTING);
     let is_doubtful = |cable: &Feature| {
         let mut fields = cable.attributes.fields();
         // A trench has the class of its road.
         let is_open = is_borrowed(&fields)
-            && fields.text(PREMISES_BEYOND).is_none()
+            && (fields.text(PREMISES_BEYOND).is_none() || is_edited(&fields))
             && fields.flag(OWN_TRENCH).is_none()
             && fields.text(CLASS).is_some_and(|class| class != EXISTING);
         is_open && {
@@ -112,13 +121,18 @@ pub fn require_owners(names: &[Dataset], files: &[Cables], tariffs: &Tariffs) ->
         }
     };
     let all = names.iter().zip(files).flat_map(|(name, cables)| cables.iter().map(move |own| (name, own)));
-    let (doubtful, sure): (Vec<_>, Vec<_>) = all.partition(|(_, (_, cable))| is_doubtful(cable));
-    let sure = sure.iter().filter(|_| !doubtful.is_empty()).flat_map(|(_, (geometry, _))| &geometry.parts);
+    let all = all.zip(statuses.iter().flatten());
+    let (mut doubtful, sure): (Vec<_>, Vec<_>) = all.partition(|((_, (_, cable)), _)| is_doubtful(cable));
+    doubtful.retain(|(_, status)| !matches!(status, Status::Unbuilt(_)));
+    let sure =
+        sure.iter().filter(|_| !doubtful.is_empty()).flat_map(|((_, (geometry, _)), _)| &geometry.parts);
     let sure = Cover::new(sure.map(Vec::as_slice));
-    for (name, (geometry, cable)) in doubtful {
+    for ((name, (geometry, cable)), _) in doubtful {
         if !lies_on(geometry, &sure)? {
+            let which =
+                if is_edited(&cable.attributes.fields()) { "whose `status` was changed" } else { "from 0.3" };
             let fault = format!(
-                "{}: a plan from 0.3 does not say whether this is rented, or was dug by an earlier plan; give the plans before it, \
+                "{}: a plan {which} does not say whether this is rented, or was dug by an earlier plan; give the plans before it, \
                  or the layer of that duct, as --existing too, or give it the attribute `{OWN_TRENCH}`, with 1 or 0",
                 cable.name(Purpose::Cables)
             );

@@ -52,12 +52,14 @@ impl Import<'_> {
         ways.add_roads(roads, reader, &self.hints, &tariffs, &areas, &mut report)?;
         let cables = self.existing.iter().map(|file| existing::read(file, reader, &region));
         let (mut cables, earlier): (Vec<_>, Vec<_>) = cables.collect::<Result<_, _>>()?;
-        customers::mark(&mut sites, &cables, earlier, self.rules.reach)?;
-        existing::require_owners(&self.existing, &cables, &tariffs)?;
-        let assumed = existing::prefer_layers(&mut cables)?;
-        for (existing, cables) in self.existing.iter().zip(cables) {
-            let statuses =
-                budget.for_now(|| existing::statuses(existing, &cables, &self.hints, &tariffs, reader))?;
+        let statuses = self.existing.iter().zip(&cables).map(|(file, cables)| {
+            budget.for_now(|| existing::statuses(file, cables, &self.hints, &tariffs, reader))
+        });
+        let mut statuses = statuses.collect::<Result<Vec<_>, _>>()?;
+        customers::mark(&mut sites, &cables, &statuses, earlier, self.rules.reach)?;
+        existing::require_owners(&self.existing, &cables, &statuses, &tariffs)?;
+        let assumed = existing::prefer_layers(&mut cables, &mut statuses)?;
+        for ((existing, cables), statuses) in self.existing.iter().zip(cables).zip(statuses) {
             let added = ways.add_existing(cables, statuses, &tariffs, &mut report);
             added.map_err(|fault| ImportError::in_file(existing.file.name, fault))?;
         }

@@ -160,7 +160,7 @@ impl Import<'_> {
                 table.headings.iter().position(|own| own == name).is_some_and(|place| table.is_bound(place))
             })?;
             words.notes.extend(routes::leave_out_unbuilt(&mut table, &statuses)?);
-            drawn.extend(routes::read_existing(&table, network)?);
+            drawn.extend(routes::read_existing(&table, network, &mut words.notes)?);
             built += table.rows.len();
         }
         words

@@ -52,9 +52,19 @@ fn may_be_one_amount(text: &str) -> bool {
     !rest.is_empty() && (is_in_thousands || has_decimals || has_zeros)
 }
 
+/// As in `500.000`, whose last zero is of no use in a fraction.
+fn may_have_a_point_for_thousands(text: &str) -> bool {
+    text.trim().split_once('.').is_some_and(|(whole, rest)| {
+        (1..=3).contains(&whole.len()) && !whole.starts_with('0') && rest.len() == 3 && rest.ends_with('0')
+    })
+}
+
 /// A list with commas between. One that could as well be a single amount, such as `1,500` or `1500,50`, is refused.
 pub fn amounts(list: &str) -> Result<Vec<Amount>, ImportError> {
-    let amounts = list.split(',').map(|text| Amount::parse(text.trim())).collect::<Option<_>>();
+    let amounts = list
+        .split(',')
+        .map(|text| Amount::parse(text.trim()).filter(|_| !may_have_a_point_for_thousands(text)))
+        .collect::<Option<_>>();
     amounts.filter(|_| !list.split(", ").any(may_be_one_amount)).ok_or_else(|| {
         ImportError(format!(
             "{}: write a budget with no separators but a decimal point, and several with a comma and a space between",

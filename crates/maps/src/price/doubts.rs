@@ -29,6 +29,9 @@ pub(super) const OF_ROADS: &[&str] = &[
     "width",
 ];
 
+/// Roads have tags of these names, and rate cards have such columns of their own.
+const LABELS: &[&str] = &["code", "id", "name", "ref", "source", "type"];
+
 impl Tariffs {
     /// Once all roads and cables have their prices. One sheet often serves many maps, so a row that is for nothing here
     /// is only a finding. A column or a barrier that is nowhere may be misspelt, and is also returned as a warning.
@@ -76,16 +79,25 @@ impl Tariffs {
             if tally.priced.is_empty() && self.rows.iter().any(|row| row.price != self.rows[0].price) {
                 return Err(format!("{words} fit none, and no other row does"));
             }
-            self.refuse_remarks(&columns)?;
+            self.refuse_remarks(&columns, "the attribute")?;
             warnings.push(format!("{words} price nothing. A column of remarks is called `comment`."));
         }
+        let asks = |row: &Tariff, name: &str| row.conditions.iter().any(|own| own.0 == name);
+        let is_idle = |name: &&str| {
+            let mut fitting = tally.priced.iter().chain(tally.lost.keys());
+            let is_beside_a_class =
+                |row: &Tariff| row.conditions.iter().any(|own| own.0 != *name && is_class(&own.0));
+            !fitting.any(|&place| asks(&self.rows[place], name))
+                && (!is_class(name) || self.rows.iter().any(is_beside_a_class))
+        };
+        self.refuse_remarks(&LABELS.iter().copied().filter(is_idle).collect(), "that as its")?;
         self.require_one_reading(all).map(|()| warnings)
     }
 
     /// A column that no road has may hold remarks, and its rows would then be off by mistake. It is surely a condition where it
     /// is all that sets a row apart from another, and it does not matter in a row that would price nothing either way: one
     /// for a class that is not here, or for anything where all has a row.
-    fn refuse_remarks(&self, absent: &BTreeSet<&str>) -> Result<(), String> {
+    fn refuse_remarks(&self, absent: &BTreeSet<&str>, lack: &str) -> Result<(), String> {
         let (tally, kinds) = (self.tally.read().clone(), self.kinds.as_deref());
         let is_kind = |own: &(String, String)| says(own, DROP, kinds) || says(own, EXISTING, kinds);
         let is_doubtful = |own: &(String, String)| {
@@ -93,10 +105,9 @@ impl Tariffs {
         };
         let mut alike = BTreeMap::<Key, Vec<&Tariff>>::new();
         for row in &self.rows {
-            alike
-                .entry(row.key().into_iter().filter(|own| !is_doubtful(own)).collect())
-                .or_default()
-                .push(row);
+            let mut rest = row.clone();
+            rest.conditions.retain(|own| !is_doubtful(own));
+            alike.entry(rest.key()).or_default().push(row);
         }
         let is_here = |own: &(String, String)| {
             !(is_class(&own.0) || is_kind(own)) || own.1 == DROP || tally.classes.contains(&own.1)
@@ -108,7 +119,7 @@ impl Tariffs {
             |row: &Tariff| Some((row.row, row.conditions.iter().find(|own| is_doubtful(own))?.0.clone()));
         match lone.filter_map(|(_, rows)| doubt(rows[0])).min() {
             Some((row, column)) => Err(format!(
-                "row {row}: no road has the attribute {}. If that column holds remarks, call it `comment`. If not, add the same \
+                "row {row}: no road has {lack} {}. If that column holds remarks, call it `comment`. If not, add the same \
                  row with that cell empty, for the roads without it",
                 quote(&column)
             )),

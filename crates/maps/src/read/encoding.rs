@@ -20,3 +20,12 @@ pub fn utf_16(bytes: &[u8]) -> Option<&'static Encoding> {
         _ => None,
     }
 }
+
+/// JSON in UTF-8 with no mark, however a shell or an editor on Windows saved it. Any other file stays as it is.
+pub fn plain_json(bytes: Vec<u8>) -> Vec<u8> {
+    let text = Encoding::for_bom(&bytes)
+        .and_then(|(own, mark)| own.decode_without_bom_handling_and_without_replacement(&bytes[mark..]));
+    text.filter(|text| text.trim_start().starts_with('{'))
+        .map(|text| text.into_owned().into())
+        .unwrap_or(bytes)
+}

@@ -2,7 +2,7 @@
 
 mod addresses;
 mod choice;
-mod encoding;
+pub mod encoding;
 mod exchanges;
 pub mod gis;
 pub mod given;

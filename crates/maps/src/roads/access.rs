@@ -153,7 +153,7 @@ fn turns_back(streets: &Streets, segment: Segment, end: usize, near: &[Segment])
 }
 
 impl Taps {
-    /// A site gets drops unless a road is within reach. Existing cable takes none away.
+    /// A site gets new drops unless a road is within reach. Existing cable takes none away.
     fn add(&mut self, at: &Place, net: &Net, drops: Drops) -> Result<(), ImportError> {
         let (streets, is_wanted) = (drops.streets, |piece: &Piece| net.contains(&piece.part));
         let mut has_road = false;
@@ -182,7 +182,11 @@ impl Taps {
                 self.rim.extend(shares.into_iter().map(|share| streets.spot(segment, share)));
             }
         }
-        if !has_road {
+        if let Some(reach) = drops.rules.reach.filter(|_| has_road) {
+            // A wide building's walls lie beyond the reach.
+            let is_beyond = |foot: &Foot| Plane::at(at.at).metres(foot.spot.at) > reach;
+            self.feet.extend(drops.own(at, &is_wanted)?.into_iter().filter(is_beyond));
+        } else {
             self.feet.extend(drops.all(at, &is_wanted)?);
         }
         Ok(())

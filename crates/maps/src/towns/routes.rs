@@ -52,7 +52,7 @@ pub fn read(
         "Edges with a negative cost each way, which were left out",
         closed.into_iter(),
     ));
-    add(table, network, Some(&costs))
+    add(table, network, Some(&costs), notes)
 }
 
 /// Of existing cable. Returns what a reader of the plan should know of it.
@@ -75,7 +75,11 @@ pub fn leave_out_unbuilt(table: &mut Table, statuses: &Statuses) -> Result<Vec<S
     Ok(skipped.into_iter().chain(unknown).collect())
 }
 
-pub fn read_existing(table: &Table, network: &mut Network) -> Result<Vec<Drawn>, ImportError> {
+pub fn read_existing(
+    table: &Table,
+    network: &mut Network,
+    notes: &mut Vec<String>,
+) -> Result<Vec<Drawn>, ImportError> {
     let ends = ends(table);
     table.require(&ends)?;
 
@@ -85,7 +89,7 @@ pub fn read_existing(table: &Table, network: &mut Network) -> Result<Vec<Drawn>,
     if last_ids.any(|id| begins_another(id.text)) {
         table.require_whole()?;
     }
-    add(table, network, None)
+    add(table, network, None, notes)
 }
 
 /// Existing cable has no costs.
@@ -93,6 +97,7 @@ fn add(
     table: &Table,
     network: &mut Network,
     costs: Option<&[Option<u64>]>,
+    notes: &mut Vec<String>,
 ) -> Result<Vec<Drawn>, ImportError> {
     let by_id: HashMap<_, _> = network.towns.iter().map(|town| town.id.as_str()).zip(0..).collect();
     // pandas and GIS programs make `1.0` of `1`, in one file and not in the other.
@@ -104,7 +109,7 @@ fn add(
         by_id.contains_key(id) || without_zero(id).is_some_and(|id| by_id.contains_key(id))
     })?;
     let places = Index::new(network.towns.iter().map(|town| ([town.position; 2], town.position)));
-    let (mut drawn, is_existing) = (Vec::new(), costs.is_none());
+    let (mut drawn, mut gaps, is_existing) = (Vec::new(), Vec::new(), costs.is_none());
     for (index, row) in table.rows.iter().enumerate() {
         let Some(cost) = costs.map_or(Some(0), |costs| costs[index]) else { continue };
         let lines = lines(table, row, is_existing)?;
@@ -144,6 +149,8 @@ fn add(
                     return Err(table
                         .cell(row, column)
                         .fault(&format!("the line ends {metres:.0} m from this town")));
+                } else {
+                    gaps.push(format!("{metres:.0} m to {}", quote(table.cell(row, column).text)));
                 }
             }
             let [from, to] = towns.map(place);
@@ -151,6 +158,11 @@ fn add(
             drawn.push(Drawn { feature: row.number, towns, polyline, cost, is_existing });
         }
     }
+    let lines = if is_existing { "Existing cables" } else { "Routes" };
+    notes.extend(examples::list(
+        &format!("{lines} that were drawn on to a town that they name, at no cost"),
+        gaps.into_iter(),
+    ));
     Ok(drawn)
 }
 

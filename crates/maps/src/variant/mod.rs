@@ -45,10 +45,17 @@ pub struct Change {
     pub site: Vec<String>,
     pub revenue_factor: Option<f64>,
     /// An amount, or `all`.
+    #[serde(deserialize_with = "number_or_text")]
     pub per_premise: Option<String>,
     /// The [edges](Atlas::laid_edges) of the original's plan, if that is at hand. Of cables that lie on one another, it forces the plan's.
     #[serde(skip)]
     pub laid: Vec<usize>,
+}
+
+/// With all its digits.
+fn number_or_text<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    let json = Option::<Box<serde_json::value::RawValue>>::deserialize(deserializer)?;
+    Ok(json.as_deref().map(crate::read::gis::Fields::plain))
 }
 
 pub struct Variant {

@@ -86,7 +86,12 @@ fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D:
     #[derive(Deserialize)]
     struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
-    BASE64_STANDARD.decode(&*Text::deserialize(deserializer)?.0).map_err(serde::de::Error::custom)
+    let Text(mut text) = Text::deserialize(deserializer)?;
+    // Many programs break it into lines.
+    if let Cow::Owned(text) = &mut text {
+        text.retain(|letter| !letter.is_ascii_whitespace());
+    }
+    BASE64_STANDARD.decode(&*text).map_err(serde::de::Error::custom)
 }
 
 fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<File>, D::Error> {

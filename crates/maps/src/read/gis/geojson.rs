@@ -44,6 +44,15 @@ struct NamedCrs {
 struct CrsName {
     #[serde(default)]
     name: String,
+    /// Of EPSG, as GeoServer used to write it.
+    code: Option<Box<RawValue>>,
+}
+
+impl NamedCrs {
+    fn name(self) -> String {
+        let CrsName { name, code } = self.properties;
+        code.filter(|_| name.is_empty()).map_or(name, |code| format!("EPSG:{}", Fields::plain(&code)))
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -89,12 +98,12 @@ fn own_system(feature: &str) -> Option<String> {
     }
     let Part { crs, geometry } =
         feature.contains("\"crs\"").then(|| serde_json::from_str(feature).ok())??;
-    Some(geometry.and_then(|shape| shape.crs).or(crs)?.properties.name)
+    Some(geometry.and_then(|shape| shape.crs).or(crs)?.name())
 }
 
 /// Returns the system that they are said to be in.
 fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<Option<String>, Fault> {
-    let of_all = object.crs.map(|crs| crs.properties.name);
+    let of_all = object.crs.map(NamedCrs::name);
     let whole = || serde_json::from_slice::<&RawValue>(bytes);
     let features = match object.features {
         Some(features) => features,

@@ -11,6 +11,15 @@ pub const RATE: &str = "rate";
 /// Goes before the name of a road's attribute, if a plan has a column of that name itself.
 pub const ROAD_PREFIX: &str = "road_";
 
+const OF_ALL: &[&str] = &["kind", "class", "status", "metres", "cost", "served", "connected"];
+const OF_CABLES: &[&str] =
+    &["from", "to", "site", "exchange", "premises_beyond", RATE, "tariff_row", "phase"];
+
+/// Of a cable.
+pub fn is_a_plans_column(name: &str) -> bool {
+    OF_ALL.contains(&name) || OF_CABLES.contains(&name)
+}
+
 /// Whether a feature is one of a plan's. A planner's own layer may have a `kind` too.
 pub fn is_of_plan(fields: &Fields) -> bool {
     // Between towns, an early release wrote no status.
@@ -18,7 +27,8 @@ pub fn is_of_plan(fields: &Fields) -> bool {
     let marks: &[_] = match fields.text(&["kind"]).as_deref() {
         Some("cable") => match status() {
             Some(true) if fields.text(&["metres"]).is_some() => &["class", "cost"],
-            Some(false) => &[],
+            // Its planner has noted how far the works are.
+            Some(false) => PREMISES_BEYOND,
             _ => &["from_name"],
         },
         Some("site") => &["served"],
@@ -33,10 +43,10 @@ pub fn is_dropped(fields: &Fields) -> bool {
     fields.text(&["change"]).as_deref() == Some("dropped") && is_of_plan(fields)
 }
 
-/// Whether it is a plan's copy of a cable that no plan dug.
+/// Whether it may be a plan's copy of a cable that no plan dug.
 pub fn is_borrowed(fields: &Fields) -> bool {
     is_of_plan(fields)
-        && fields.text(&["status"]).as_deref() == Some("existing")
+        && fields.text(&["status"]).is_some_and(|status| status != "new")
         && fields.flag(OWN_TRENCH) != Some(true)
 }
 
@@ -45,17 +55,17 @@ pub fn strip_plan(fields: &mut Fields) {
     if is_of_plan(fields) {
         fields.set(OWN_TRENCH, (fields.text(&["status"]).as_deref() == Some("new")).then_some(true));
         let is_cable = fields.text(&["kind"]).as_deref() == Some("cable");
-        let own = ["kind", "class", "status", "metres", "cost", "served", "connected"];
         // Before 0.4 these could only be its road's or its site's.
         let of_tree: &[_] = match ["premises_beyond", "premises"].map(|mark| fields.get(mark).is_some()) {
-            [true, _] => &["from", "to", "site", "exchange", "premises_beyond", RATE, "tariff_row", "phase"],
+            [true, _] => OF_CABLES,
             [_, true] => &["exchange", "route_metres", "cost_share", "served_at", "connection_cost", "phase"],
             _ => &[],
         };
-        own.iter().chain(of_tree).for_each(|name| fields.remove(name));
+        OF_ALL.iter().chain(of_tree).for_each(|name| fields.remove(name));
         // A tariff may ask for these. The longer name stays too, since it may have been the road's own.
         let is_ours = |name: &&str| {
-            own.iter()
+            OF_ALL
+                .iter()
                 .chain(of_tree)
                 .chain(&["id", "fid", "change"])
                 .any(|own| own.eq_ignore_ascii_case(name))

@@ -28,7 +28,10 @@ pub fn read_zipped(mut archive: Archive, found: &mut Found) -> Result<(), Fault>
     let mut files = Vec::new();
     for extension in ["shp", "dbf", "shx", "prj", "cpg"] {
         let is_it = |name: &String| stem_and_extension(name) == (chosen, extension.into());
-        let Some(index) = names.iter().position(is_it) else { continue };
+        // Windows does not tell the cases apart.
+        let wanted = format!("{chosen}.{extension}").to_lowercase();
+        let in_any_case = || names.iter().position(|name| name.to_lowercase() == wanted);
+        let Some(index) = names.iter().position(is_it).or_else(in_any_case) else { continue };
         files.push((&names[index], archive.unpack(index, found.budget)?));
     }
     let files: Vec<_> = files.iter().map(|(name, bytes)| Source { name, bytes }).collect();

@@ -3,7 +3,7 @@
 use super::currency;
 
 /// These only ever stand between thousands.
-const SPACES: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
+const SPACES: [char; 6] = [' ', '\u{a0}', '\u{2009}', '\u{202f}', '\'', '’'];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum DecimalMark {
@@ -41,9 +41,14 @@ impl DecimalMark {
         let is_between = |letter| letter == self.other().letter() || SPACES.contains(&letter);
         let mut groups = whole.trim_start_matches('-').split(is_between);
         let (first, rest): (_, Vec<_>) = (groups.next()?, groups.collect());
+        let is_in_lakhs = self == Self::Point
+            && first.len() <= 2
+            && rest
+                .split_last()
+                .is_some_and(|(last, others)| last.len() == 3 && others.iter().all(|group| group.len() == 2));
         let is_grouped = (1..=3).contains(&first.len())
             && !first.starts_with('0')
-            && rest.iter().all(|group| group.len() == 3);
+            && (rest.iter().all(|group| group.len() == 3) || is_in_lakhs);
         let plain =
             whole.replace(is_between, "") + &fraction.map_or(String::new(), |digits| format!(".{digits}"));
         ((rest.is_empty() || is_grouped) && plain.parse().is_ok_and(f64::is_finite)).then_some(plain)

@@ -30,8 +30,9 @@ pub struct Sheet<'a> {
 
 impl<'a> Sheet<'a> {
     pub(super) fn add_row(&mut self, number: usize, mut cells: Vec<Value>) {
-        // Exports of fixed width fill up with NULs. Unseen, they would keep a tariff from its class.
-        cells.iter_mut().for_each(|cell| cell.text.truncate(cell.text.trim_end_matches('\0').len()));
+        for cell in cells.iter_mut().filter(|cell| cell.text.contains(is_unseen)) {
+            cell.text = cell.text.trim_matches(|letter| is_unseen(letter) || letter == ' ').into();
+        }
         self.rows.extend(Some(Line { number, cells }).filter(|line| line.filled() > 0));
     }
 
@@ -121,6 +122,12 @@ impl<'a> Sheet<'a> {
     pub fn fault(&self, row: usize, heading: &str, fault: &str) -> ImportError {
         ImportError::in_file(self.file, format!("row {row}, column {}: {fault}", quote(heading)))
     }
+}
+
+/// The NULs that fill up an export of fixed width, a byte order mark that a program took for text, and what comes along when
+/// text is pasted. Round a cell they would hide its heading, or keep a tariff from its class.
+fn is_unseen(letter: char) -> bool {
+    matches!(letter, '\0' | '\u{feff}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}')
 }
 
 pub fn no_title(row: usize, headings: usize) -> String {

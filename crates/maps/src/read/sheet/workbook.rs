@@ -82,7 +82,9 @@ fn unpacked_size(bytes: &[u8]) -> Result<usize, Fault> {
 
 /// Of those that are not known to be empty.
 fn choose(workbook: &mut Workbook, asked: Option<&str>, table: &Sheet) -> Result<String, Fault> {
-    let mut sheets = workbook.sheet_names();
+    let tables =
+        workbook.sheets_metadata().iter().filter(|sheet| sheet.typ != calamine::SheetType::ChartSheet);
+    let mut sheets = Vec::from_iter(tables.map(|sheet| sheet.name.clone()));
     sheets.retain(|sheet| {
         !workbook.worksheet_cells_reader(sheet).is_ok_and(|mut cells| matches!(cells.next_cell(), Ok(None)))
     });

@@ -18,6 +18,8 @@ pub fn headings(Expected { form, renames }: Expected, column: Column) -> Vec<Str
     let named = |column| renames.of(form, column);
     match (named(column), column) {
         _ if renames.denies(form, column) => Vec::new(),
+        // The name may be meant for the routes alone.
+        (Some(heading), _) if form.name == Form::EXISTING.name => vec![heading.into(), column[0].into()],
         (Some(heading), _) => vec![heading.into()],
         // The way back must be in the same unit.
         (_, REVERSE_COST) if named(COST).is_some_and(|own| own != COST[0]) => {

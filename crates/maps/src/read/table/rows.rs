@@ -261,7 +261,13 @@ impl Cell<'_> {
 
     /// No angle has thousands, so a comma is a decimal mark.
     pub fn degrees(&self, what: &str, limit: f64) -> Result<f64, ImportError> {
-        let degrees = self.text.replace(',', ".").parse().ok().filter(|degrees: &f64| degrees.abs() <= limit);
+        let degrees = self
+            .text
+            .trim_end_matches('°')
+            .replace(',', ".")
+            .parse()
+            .ok()
+            .filter(|degrees: &f64| degrees.abs() <= limit);
         degrees.ok_or_else(|| self.expected(&format!("a {what} from -{limit} to {limit}")))
     }
 

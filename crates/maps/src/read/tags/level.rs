@@ -26,6 +26,8 @@ const KINDS: &[&str] = &[
     TUNNEL,
     "viaduct",
 ];
+/// Any other number is a layer's name, such as a year.
+const LEVELS: std::ops::RangeInclusive<i8> = -9..=9;
 const NOTHING: &[&str] = &["building_passage", "passage"];
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -39,16 +41,24 @@ pub struct Level {
 impl Level {
     pub fn of(fields: &Fields) -> Self {
         let [is_bridge, is_tunnel] = [BRIDGE, TUNNEL].map(|tag| is(fields, tag));
-        let layers = fields.text(&["layer"]).unwrap_or_default();
+        let layers = fields.text(&["layer"]).filter(|own| !is_a_name(own, fields)).unwrap_or_default();
         let layer = Fields::items(&layers)
             .iter()
             .map(|text| text.parse().unwrap_or(0.0) as i8)
-            .find(|&layer| layer != 0);
+            .find(|&layer| layer != 0 && LEVELS.contains(&layer));
         Self {
             layer: layer.unwrap_or(i8::from(is_bridge) - i8::from(is_tunnel)),
             is_on_ground: !is_bridge && !is_tunnel,
         }
     }
+}
+
+/// Whether its `layer` says where it is from. A drawing's does, and so does the one that QGIS adds beside `path` as it merges.
+fn is_a_name(layer: &str, fields: &Fields) -> bool {
+    let is_its_file = |path: String| {
+        path.rsplit(['/', '\\', '=']).next().and_then(|file| file.split('.').next()) == Some(layer)
+    };
+    fields.text(&["entityhandle", "entityhand"]).is_some() || fields.text(&["path"]).is_some_and(is_its_file)
 }
 
 /// Whether it is a [`BRIDGE`] or a [`TUNNEL`] from end to end. A plan lists the values along a cable with semicolons.

@@ -16,7 +16,8 @@ use std::hash::BuildHasher;
 /// A `class` of `planned` is a route that the planner has drawn.
 const OF_CLASSES: [&str; 2] = [HIGHWAY, "fclass"];
 /// Also as a Shapefile cuts them.
-const USUAL: [&str; 6] = [STATUS, "lifecycle", "road_status", "road_statu", "lifecycle_status", "lifecycle_"];
+pub(super) const USUAL: [&str; 6] =
+    [STATUS, "lifecycle", "road_status", "road_statu", "lifecycle_status", "lifecycle_"];
 const FEATURES_AT_ONCE: usize = 4096;
 
 pub struct RoadStatuses<'a> {

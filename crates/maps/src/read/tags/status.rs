@@ -2,20 +2,22 @@
 //!
 //! Cable whose status is not understood is not free: the file is refused, with what to give.
 
+use super::road_status;
 use super::status_column::{Column, FEW_VALUES, fits, in_an_unknown_language};
 use super::status_words::{Heading, Word, is_plainly_built, unbuilt_folder};
 use super::words::HIGHWAY;
 use crate::error::{first_few, quote, quote_all};
 use crate::hashing::HashMap;
-use crate::read::gis::{Fields, is_asked, is_of_plan, is_same_word};
+use crate::read::gis::{Fields, is_a_plans_column, is_asked, is_of_plan, is_same_word};
 use crate::read::ledger::{Account, Heed};
 use crate::read::sheet::columns::REMARKS;
 use crate::read::sheet::renames::STATUS;
-use crate::read::table::Hints;
+use crate::read::table::{Hints, yes_or_no};
 use crate::read::word::is_blank;
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
 
+const NEW: &str = "new";
 const BYTES_PER_VALUE: usize = 200;
 pub const CHOOSE: &str =
     "Name the column that counts as --column status=HEADING, or give --column status=none";
@@ -45,6 +47,8 @@ pub struct Statuses<'a> {
     marked: HashMap<String, String>,
     /// A folder that is called so.
     marked_folder: Option<String>,
+    /// Whether a plan says how far its works are. Otherwise all of it is built.
+    has_progress: bool,
     hints: &'a Hints,
     /// The layer or the folders that the user asked for.
     asked: Option<&'a str>,
@@ -52,10 +56,32 @@ pub struct Statuses<'a> {
     budget: &'a Budget<'a>,
 }
 
-/// A plan that is given as existing cable has been built, whatever its roads said of themselves. Its sheet has no `kind`.
+/// A plan's sheet has no `kind`.
 fn is_planned_by_us(fields: &Fields) -> bool {
     let has_our_status = fields.text(&[STATUS]).is_some_and(|own| ["new", "existing"].contains(&&*own));
     is_of_plan(fields) || (has_our_status && fields.text(&["from_name", "premises_beyond"]).is_some())
+}
+
+/// What a planner has noted of the works, on a cable that a plan lays. What its road said of itself does not count.
+fn progress(fields: &Fields, hints: &Hints) -> Fields {
+    let is_named = |name: &str| {
+        let of_built = hints.built.iter().filter_map(|own| Some(own.split_once('=')?.0));
+        hints.columns.all(STATUS).chain(of_built).any(|own| is_same_word(own, name))
+    };
+    let is_noted = |(name, text): &Saying| match Heading::of(name) {
+        _ if name == STATUS => text != NEW,
+        _ if is_a_plans_column(name) => false,
+        _ if is_named(name) => true,
+        Heading::Flag { means_built: true, .. } => yes_or_no(text).is_some(),
+        Heading::Status => !road_status::USUAL.contains(&&**name) && Word::of(text) == Word::Absent,
+        _ => false,
+    };
+    sayings(fields).filter(is_noted).fold(Fields::default(), |all, (name, text)| all.with(&name, text))
+}
+
+/// Of a plan's cable.
+fn was_there(fields: &Fields) -> bool {
+    fields.text(&[STATUS]).as_deref() == Some("existing")
 }
 
 fn sayings(fields: &Fields) -> impl Iterator<Item = Saying> {
@@ -101,7 +127,17 @@ impl<'a> Statuses<'a> {
     ) -> Result<Self, ImportError> {
         let (mut columns, mut count) = (IndexMap::<String, Column>::new(), 0);
         let mut marked_folder = None;
-        for (fields, folders) in cables.filter(|(fields, _)| !is_planned_by_us(fields)) {
+        let (mut has_progress, mut has_finished, mut still_new) = (false, false, 0);
+        for (mut fields, mut folders) in cables {
+            if is_planned_by_us(&fields) {
+                still_new += usize::from(fields.text(&[STATUS]).as_deref() == Some(NEW));
+                let noted = progress(&fields, hints);
+                if was_there(&fields) || noted.iter().next().is_none() {
+                    continue;
+                }
+                has_finished |= noted.text(&[STATUS]).is_some_and(|own| Word::of(&own) <= Word::Unknown);
+                (fields, folders, has_progress) = (noted, &[], true);
+            }
             marked_folder =
                 marked_folder.or_else(|| folders.iter().find(|own| is_plainly_built(own)).cloned());
             count += 1;
@@ -123,6 +159,10 @@ impl<'a> Statuses<'a> {
                     .or_insert((0, Word::Blank))
                     .0 += 1;
             }
+        }
+        // Beside `built`, a plan's own `new` may mean that it is not.
+        if let Some(column) = columns.get_mut(STATUS).filter(|_| has_finished && still_new > 0) {
+            column.values.insert(NEW.into(), (still_new, Word::Blank));
         }
         let in_built = || {
             hints.built.iter().find_map(|own| {
@@ -148,6 +188,7 @@ impl<'a> Statuses<'a> {
             is_lenient,
             marked,
             marked_folder,
+            has_progress,
             hints,
             asked,
             account,
@@ -223,7 +264,11 @@ impl<'a> Statuses<'a> {
     /// Of one of them, which a message calls `name`.
     pub fn of(&self, name: &str, fields: &Fields, folders: &[String]) -> Result<Status, ImportError> {
         self.budget.go_on()?;
-        let status = if is_planned_by_us(fields) { Ok(Status::Built) } else { self.stated(fields, folders) };
+        let status = match is_planned_by_us(fields) {
+            true if !self.has_progress || was_there(fields) => Ok(Status::Built),
+            true => self.stated(&progress(fields, self.hints).with(STATUS, fields.text(&[STATUS])), &[]),
+            false => self.stated(fields, folders),
+        };
         status.or_else(|Doubt(fault, saying)| match saying.filter(|_| self.is_lenient) {
             Some(saying) => Ok(Status::Assumed(saying)),
             None => Err(ImportError::in_file(self.account.file, format!("{name}: {fault}"))),
