@@ -10,4 +10,4 @@ Class 1. Fixed. Found by the outside test of clients and connectors.
 
 **Test.** `cable_that_is_noted_as_unbuilt_is_still_to_pay_with_its_connections` and `a_plan_that_is_marked_as_built_is_still_a_plan` in `crates/maps/tests/imports/progress.rs`.
 
-**Cost.** `new` beside `built` is refused until `--built` says which. An overwritten `status` no longer tells a trench from a duct, so it is refused where that decides a rent. A column with an unknown heading must be named.
+**Cost.** `new` beside `built` is refused until `--built` says which. An overwritten `status` no longer tells a trench from a duct, so it is refused where that decides a rent. A column under another heading must be named, which is [still open](a-note-of-progress-is-told-by-its-heading.md).

@@ -37,7 +37,9 @@ fn cable_that_is_noted_as_unbuilt_is_still_to_pay_with_its_connections() {
         ("status", [json!("built"), json!("planned")]),
         ("built", [json!("yes"), json!("no")]),
         ("built", [json!(1), json!(null)]),
+        ("built", [json!("x"), json!(null)]),
         ("build_status", [json!("built"), json!("planned")]),
+        ("build_status", [json!("built"), json!("under construction")]),
     ] {
         noted(street(TARIFFS), column, values).plan().assert_costs(REST);
     }
@@ -48,6 +50,51 @@ fn cable_that_is_noted_as_unbuilt_is_still_to_pay_with_its_connections() {
     // Built cable beyond a gap connects nobody.
     let town = street("class,price\nconnection,150\n*,10\n");
     noted(town, "built", [json!("no"), json!("yes")]).plan().assert_costs(2000.0 + 300.0);
+}
+
+/// With its own plan, unedited, whose road has this attribute and whose drop has not.
+fn on_a_road_that_is(flag: &str) -> Town {
+    let town = Town {
+        roads: layer([line(&[[0.0, 0.0], [500.0, 0.0]], json!({flag: "yes"}))]),
+        sites: layer([point([0.0, 0.0], json!({"source": 1})), point([500.0, 20.0], json!({}))]),
+        ..street(TARIFFS)
+    };
+    let plan = Solved::in_detail(town.plan().file, Detail::new(true, None, None).unwrap()).map;
+    Town { existing: Some(plan.to_string().into()), ..town }
+}
+
+#[test]
+fn a_roads_own_flag_is_no_note_of_progress() {
+    on_a_road_that_is("active").plan().assert_costs(0.0);
+    on_a_road_that_is("existing").plan().assert_costs(0.0);
+    let again = on_a_road_that_is("built").plan().cost;
+    known::fails("a-note-of-progress-is-told-by-its-heading", "paid twice", || {
+        assert!(again < 1.0, "paid twice: {again}");
+    });
+}
+
+#[test]
+fn a_note_of_progress_counts_under_a_heading_that_roads_have() {
+    let rest = noted(street(TARIFFS), "lifecycle", [json!("built"), json!("planned")]).plan().cost;
+    known::fails("a-note-of-progress-is-told-by-its-heading", "free", || assert!(rest > 1.0, "free"));
+}
+
+#[test]
+fn a_plan_and_a_layer_that_were_merged_keep_their_own_statuses() {
+    for (column, values, of_duct, cost) in [
+        ("built", [json!("yes"), json!("yes")], json!({}), 150.0),
+        ("status", [json!("new"), json!("planned")], json!({"built": "yes"}), REST + 150.0),
+    ] {
+        let mut town = noted(street(TARIFFS), column, values);
+        let mut merged: Value = serde_json::from_slice(town.existing.as_ref().unwrap()).unwrap();
+        merged["features"].as_array_mut().unwrap().push(line(&[[500.0, 0.0], [900.0, 0.0]], of_duct));
+        town.existing = Some(merged.to_string().into());
+        town.roads = lines(&[&[[0.0, 0.0], [500.0, 0.0], [900.0, 0.0]]]);
+        let sites = [("x", 0.0), ("a", 200.0), ("b", 500.0), ("c", 900.0)];
+        town.sites =
+            layer(sites.map(|(id, east)| point([east, 0.0], json!({"id": id, "source": id == "x"}))));
+        town.plan().assert_costs(cost);
+    }
 }
 
 #[test]

@@ -4,15 +4,15 @@
 
 use super::road_status;
 use super::status_column::{Column, FEW_VALUES, fits, in_an_unknown_language};
-use super::status_words::{Heading, Word, is_plainly_built, unbuilt_folder};
+use super::status_words::{Heading, Word, is_about_works, is_plainly_built, unbuilt_folder};
 use super::words::HIGHWAY;
 use crate::error::{first_few, quote, quote_all};
-use crate::hashing::HashMap;
+use crate::hashing::{HashMap, HashSet};
 use crate::read::gis::{Fields, is_a_plans_column, is_asked, is_of_plan, is_same_word};
 use crate::read::ledger::{Account, Heed};
 use crate::read::sheet::columns::REMARKS;
 use crate::read::sheet::renames::STATUS;
-use crate::read::table::{Hints, yes_or_no};
+use crate::read::table::Hints;
 use crate::read::word::is_blank;
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
@@ -47,8 +47,10 @@ pub struct Statuses<'a> {
     marked: HashMap<String, String>,
     /// A folder that is called so.
     marked_folder: Option<String>,
-    /// Whether a plan says how far its works are. Otherwise all of it is built.
-    has_progress: bool,
+    /// The columns in which a plan says how far its works are. With none, all of it is built.
+    of_plan: HashSet<String>,
+    /// Those of the other cables. Where the two were merged, a blank in the other's column says nothing.
+    of_layer: HashSet<String>,
     hints: &'a Hints,
     /// The layer or the folders that the user asked for.
     asked: Option<&'a str>,
@@ -72,7 +74,7 @@ fn progress(fields: &Fields, hints: &Hints) -> Fields {
         _ if name == STATUS => text != NEW,
         _ if is_a_plans_column(name) => false,
         _ if is_named(name) => true,
-        Heading::Flag { means_built: true, .. } => yes_or_no(text).is_some(),
+        Heading::Flag { means_built: true, .. } | Heading::Status if is_about_works(name) => true,
         Heading::Status => !road_status::USUAL.contains(&&**name) && Word::of(text) == Word::Absent,
         _ => false,
     };
@@ -127,8 +129,10 @@ impl<'a> Statuses<'a> {
     ) -> Result<Self, ImportError> {
         let (mut columns, mut count) = (IndexMap::<String, Column>::new(), 0);
         let mut marked_folder = None;
-        let (mut has_progress, mut has_finished, mut still_new) = (false, false, 0);
+        let (mut has_finished, mut still_new) = (false, 0);
+        let (mut of_plan, mut of_layer) = (HashSet::default(), HashSet::default());
         for (mut fields, mut folders) in cables {
+            let mut filled = &mut of_layer;
             if is_planned_by_us(&fields) {
                 still_new += usize::from(fields.text(&[STATUS]).as_deref() == Some(NEW));
                 let noted = progress(&fields, hints);
@@ -136,7 +140,7 @@ impl<'a> Statuses<'a> {
                     continue;
                 }
                 has_finished |= noted.text(&[STATUS]).is_some_and(|own| Word::of(&own) <= Word::Unknown);
-                (fields, folders, has_progress) = (noted, &[], true);
+                (fields, folders, filled) = (noted, &[], &mut of_plan);
             }
             marked_folder =
                 marked_folder.or_else(|| folders.iter().find(|own| is_plainly_built(own)).cloned());
@@ -146,6 +150,7 @@ impl<'a> Statuses<'a> {
                 let of_column =
                     if columns.contains_key(&name) { 0 } else { 3 * BYTES_PER_VALUE + name.len() };
                 budget.spend(if is_new { BYTES_PER_VALUE + text.len() + of_column } else { 0 })?;
+                filled.insert(name.clone());
                 let new = |name: &String| Column {
                     heading: Heading::of(name),
                     values: IndexMap::new(),
@@ -188,7 +193,8 @@ impl<'a> Statuses<'a> {
             is_lenient,
             marked,
             marked_folder,
-            has_progress,
+            of_plan,
+            of_layer,
             hints,
             asked,
             account,
@@ -265,9 +271,13 @@ impl<'a> Statuses<'a> {
     pub fn of(&self, name: &str, fields: &Fields, folders: &[String]) -> Result<Status, ImportError> {
         self.budget.go_on()?;
         let status = match is_planned_by_us(fields) {
-            true if !self.has_progress || was_there(fields) => Ok(Status::Built),
-            true => self.stated(&progress(fields, self.hints).with(STATUS, fields.text(&[STATUS])), &[]),
-            false => self.stated(fields, folders),
+            true if self.of_plan.is_empty() || was_there(fields) => Ok(Status::Built),
+            true => self.stated(
+                &progress(fields, self.hints).with(STATUS, fields.text(&[STATUS])),
+                &[],
+                &self.of_plan,
+            ),
+            false => self.stated(fields, folders, &self.of_layer),
         };
         status.or_else(|Doubt(fault, saying)| match saying.filter(|_| self.is_lenient) {
             Some(saying) => Ok(Status::Assumed(saying)),
@@ -275,10 +285,10 @@ impl<'a> Statuses<'a> {
         })
     }
 
-    fn stated(&self, fields: &Fields, folders: &[String]) -> Result<Status, Doubt> {
+    fn stated(&self, fields: &Fields, folders: &[String], filled: &HashSet<String>) -> Result<Status, Doubt> {
         let own: HashMap<_, _> = sayings(fields).collect();
         let says = |place: &usize| {
-            let (name, column) = self.columns.get_index(*place)?;
+            let (name, column) = self.columns.get_index(*place).filter(|own| filled.contains(own.0))?;
             let text = own.get(name).map_or("", String::as_str);
             Some((name, text, column.values.get(text).map(|value| value.1).or(column.blank)?))
         };
