@@ -6,7 +6,7 @@ use super::barriers::Barrier;
 use super::doubts::OF_ROADS;
 use super::fees::Fees;
 use super::row::{DROP, EXISTING, Kinds, Tariff, is_class, is_implied, says};
-use super::tariffs::Tariffs;
+use super::tariffs::{Doubt, OtherReading, Tariffs};
 use crate::error::quote;
 use crate::hashing::HashSet;
 use crate::read::ledger::Account;
@@ -16,21 +16,6 @@ use std::collections::BTreeSet;
 
 /// A heading, and a word under it.
 type Cell = (String, String);
-
-/// The sheet, if its doubtful words are blanks.
-#[derive(Clone)]
-pub struct OtherReading {
-    pub tariffs: Tariffs,
-    doubts: Vec<Doubt>,
-}
-
-#[derive(Clone)]
-struct Doubt {
-    row: usize,
-    cell: Cell,
-    /// Whether its column has an empty cell too.
-    is_beside_empty: bool,
-}
 
 /// The columns in which a sheet says "anything" in the usual ways. A program writes all its blanks alike.
 pub struct Usual<'a> {

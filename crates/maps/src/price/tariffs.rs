@@ -3,7 +3,7 @@
 use super::barriers::UNKNOWN;
 use super::role::Role;
 use super::row::{self, Line, Tariff};
-use super::{blanks, fees, tally};
+use super::{fees, tally};
 use crate::earth::Position;
 use crate::error::quote;
 use crate::hashing::HashSet;
@@ -30,7 +30,23 @@ pub struct Tariffs {
     #[serde(skip)]
     pub(super) tally: tally::Shared,
     #[serde(skip)]
-    pub(super) other: Option<Box<blanks::OtherReading>>,
+    pub(super) other: Option<Box<OtherReading>>,
+}
+
+/// The sheet, if its doubtful words are blanks.
+#[derive(Clone)]
+pub(super) struct OtherReading {
+    pub tariffs: Tariffs,
+    pub doubts: Vec<Doubt>,
+}
+
+#[derive(Clone)]
+pub(super) struct Doubt {
+    pub row: usize,
+    /// A heading, and the word under it.
+    pub cell: (String, String),
+    /// Whether its column has an empty cell too.
+    pub is_beside_empty: bool,
 }
 
 #[derive(Clone, Copy)]
