@@ -1,7 +1,7 @@
 //! Peers whose memory, or whose disk, is all but used up.
 #![cfg(target_os = "linux")]
 
-use crate::harness::{Fleet, eventually, request};
+use crate::harness::{Fleet, PATIENCE, eventually, request};
 use crate::memory::{fleet_of, padded, peak_mib, star};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -164,6 +164,7 @@ fn a_peer_of_many_threads_under_a_limit_on_addresses_proves_a_job_that_fits() {
     fleet.launch(0, &fleet.peer_command(0).replace("--threads 1", "--threads 32"));
     limit(&fleet, 0, Resource::Core, 0);
     fleet.desk.write("job.stp", grid(200));
-    let ran = fleet.ask_at(&fleet.api(0), "submit job.stp --wait --time-limit 20 --patience 10");
+    let submit = format!("submit job.stp --wait --time-limit {} --patience 10", PATIENCE.as_secs() - 10);
+    let ran = fleet.ask_at(&fleet.api(0), &submit);
     assert!(ran.stdout.contains("optimal"), "it is not proved: {}", ran.stderr);
 }
