@@ -5,6 +5,7 @@ import io
 import json
 import struct
 import zipfile
+from decimal import Decimal
 from pathlib import Path
 
 import gridwise
@@ -134,3 +135,9 @@ def test_a_study_writes_only_its_own_plans():
     with pytest.raises(ValueError, match="another study"):
         one.layers(foreign)
     assert one.layers(own, phases=range(60, 80, 10)) == one.layers(own, phases=[60, 70])
+
+
+def test_a_budget_may_be_any_decimal():
+    study, half = gridwise.Study(towns()), Decimal("120.50") * Decimal("0.5")
+    assert study.layers(study.plan, phases=[half]) == study.layers(study.plan, phases=[60.25])
+    assert study.curve(budget=half) == study.curve(budget=60.25)

@@ -79,10 +79,17 @@ def curve(
 def as_flags(flags: Mapping[str, Any]) -> list[str]:
     """A list repeats its flag, but for `phases`. `None` and `False` leave it out."""
     if isinstance(phases := flags.get("phases"), Iterable) and not isinstance(phases, str):
-        flags = {**flags, "phases": ", ".join(map(str, phases)) or None}
+        flags = {**flags, "phases": ", ".join(map(_text, phases)) or None}
     return [
-        f"--{name.replace('_', '-')}" + ("" if each is True else f"={each}")
+        f"--{name.replace('_', '-')}" + ("" if each is True else f"={_text(each)}")
         for name, value in flags.items()
         for each in (value if isinstance(value, Iterable) and not isinstance(value, str) else [value])
         if each is not None and each is not False
     ]
+
+
+def _text(value: Any) -> str:
+    """The command would doubt a budget of `60.250`, whose point may part thousands."""
+    if isinstance(value, Decimal) and value.as_tuple().exponent == -3:
+        return str(value).removesuffix("0")
+    return str(value)
