@@ -2,7 +2,7 @@
 
 Class 1. Open. Found by the outside test of the fix for notes of progress.
 
-**Seen.** The roads have `built=yes`, `complete=Y` or `resurfacing_status=planned`. Their plan, written with `--all-attributes` and unedited, is in part paid again as `--existing`, where 0.4 took it as built. A planner's own `lifecycle=planned`, `planned=yes`, or blank among dates under `built` is passed over, and that cable is free.
+**Seen.** The roads have `built=yes`, `complete=Y` or `resurfacing_status=planned`. Their plan, written with `--all-attributes` and unedited, is in part paid again as `--existing`, where 0.4 took it as built. A planner's own `lifecycle=planned`, `planned=yes`, emptied `status`, or blank among dates under `built` is passed over, and that cable is free.
 
 **Cause.** A plan has its roads' attributes under their own names, and does not say which those are.
 
