@@ -6,7 +6,7 @@ Class 4. Fixed. Found by the outside test of the operator's tools.
 
 **Cause.** Disks that had never been filled waited for every site in use. The retirement that would end that wait needs keepers that have caught up.
 
-**Fix.** The peer at which a recovery succeeds counts as filled, as after a blackout. It is ready once it holds what its neighbours do, and they follow.
+**Fix.** The peer at which a recovery succeeds counts as filled, as after a blackout, [unless it was refilling from a healthy fleet](a-needless-recovery-ended-a-refill.md). It is ready once it holds what its neighbours do, and they follow.
 
 **Test.** `empty_peers_that_were_recovered_get_ready_and_can_retire_the_lost_site` in the end-to-end `recovering.rs`.
 

@@ -10,4 +10,4 @@ Class 2. Fixed. Found by the outside test of the operator's tools.
 
 **Test.** `a_restored_job_does_not_take_the_name_from_another_branch_of_its_line` in the end-to-end `exporting.rs`.
 
-**Cost.** About 80 bytes of a restored job's settings at most. Earlier releases pass over the new field, so the format keeps its number.
+**Cost.** About 80 bytes of a restored job's settings at most. Exports are [of format 2](a-changed-export-kept-its-number.md).

@@ -130,7 +130,14 @@ pub(super) fn prove(
     let solved = job.solve(args, draft.as_ref(), &mut saves);
     let mut answer = match &solved {
         Ok(ending) => job.conclude(ending.view.clone(), None),
-        Err(failure) => job.conclude(job.view(saves.elapsed()), Some(failure)),
+        Err(failure) => {
+            let view = job.view(saves.elapsed());
+            // Any other failure casts doubt on the bounds, which `--resume` would believe.
+            if crate::stop::lacks_threads(failure) && job.run.has_solution() {
+                saves.save(&job.run);
+            }
+            job.conclude(view, Some(failure))
+        }
     };
     let lacks_certificate = solved.as_ref().is_ok_and(|ending| ending.lacks_certificate);
     if lacks_certificate {

@@ -374,3 +374,14 @@ fn vouching_for_a_restored_job_leaves_it_its_name() {
         fleet.ask(&format!("status {}", stopped["name"].as_str().unwrap())).exits(0);
     });
 }
+
+#[test]
+fn an_export_that_names_branches_is_of_format_2() {
+    let fleet = Fleet::of("a");
+    let change = |job: String, how| id(&fleet.ask(&format!("{how} {job}")).exits(0).answer()).to_owned();
+    let job = ["cancel", "resume", "cancel", "export -o ."].into_iter().fold(fleet.submit(ENDLESS), change);
+    let (export, _) = api::Export::unpack(&fs::read(fleet.desk.path(format!("{job}.tar"))).unwrap()).unwrap();
+    let record: Value = serde_json::from_slice(&export.record).unwrap();
+    assert!(record["settings"]["branches"].is_array());
+    assert_eq!(record["format"], 2);
+}

@@ -356,3 +356,18 @@ fn a_kill_does_not_cost_the_search_for_a_certificates_lost_part() {
     desk.write("answer.json", resumed.stdout);
     desk.run("check job answer.json --certificate proof").exits(0);
 }
+
+#[test]
+fn a_run_that_cannot_start_a_thread_saves_the_tree_that_it_shows() {
+    let desk = desk_with(&hypercube_costing(9, |from, to| u64::from(100 + (7 * from * from + 13 * to) % 11)));
+    desk.write("sick.c", include_str!("sick_machine.c"));
+    let mut compile = std::process::Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "sick.so", "sick.c", "-ldl"]).current_dir(desk.path(""));
+    assert!(compile.status().unwrap().success());
+    desk.write("few-threads-to-presolve", "");
+    let mut command = desk.command("solve job --json --threads 3 --time-limit 100");
+    let output = command.env("LD_PRELOAD", desk.path("sick.so")).output().unwrap();
+    let shown = Ran::from(output).exits(1);
+    let resumed = desk.run("solve job --json --threads 3 --resume --gap 1").complains(3, "continuing");
+    assert!(cost(&resumed) <= cost(&shown), "{} after {}", resumed.stdout, shown.stdout);
+}

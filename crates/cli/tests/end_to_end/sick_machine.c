@@ -1,5 +1,5 @@
 // Preloaded. While a file of that name exists, writes and syncs in `data-0` hang, or no thread can be started,
-// or none by the collector of a certificate, or syncs take 20 ms each, one after another.
+// or none by the collector of a certificate, or only eight by presolve, or syncs take 20 ms each, one after another.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -41,8 +41,10 @@ int fsync(int file) {
 }
 
 int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *argument) {
+    static _Atomic int of_presolve;
     char name[16] = {0};
     prctl(PR_GET_NAME, name);
     if (!strcmp(name, "certify") && !access("no-threads-to-certify", F_OK)) return EAGAIN;
+    if (!strcmp(name, "search") && !access("few-threads-to-presolve", F_OK) && of_presolve++ >= 8) return EAGAIN;
     return access("no-threads", F_OK) ? REAL(pthread_create)(thread, attributes, run, argument) : EAGAIN;
 }

@@ -25,7 +25,8 @@ use std::io;
 use std::sync::Arc;
 use steiner::format::Amount;
 
-const FORMAT: u32 = 1;
+/// In format 1 the settings name no branches.
+const FORMAT: u32 = 2;
 /// The most that an item of a list in an answer takes, once it is read and checked.
 const BYTES_PER_ITEM: u64 = 80;
 /// A job's are far shorter, however they are spaced.
@@ -104,8 +105,8 @@ fn read_record(record: &[u8]) -> io::Result<Record> {
         return Err(io::Error::other("its settings are too long"));
     }
     let record: Record = serde_json::from_slice(record)?;
-    if record.format != FORMAT || record.job.parse::<protocol::JobId>().is_err() {
-        return Err(io::Error::other(format!("this release reads only format {FORMAT}")));
+    if !(1..=FORMAT).contains(&record.format) || record.job.parse::<protocol::JobId>().is_err() {
+        return Err(io::Error::other(format!("this release reads only formats 1 to {FORMAT}")));
     }
     if record.settings.gaps_of.is_some() {
         return Err(io::Error::other("its job searched only the gaps of another's proof"));

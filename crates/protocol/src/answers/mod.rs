@@ -259,8 +259,9 @@ impl Answers {
         self.upkeep.recover(request, overlay, out);
     }
 
-    pub fn has_recovered(&self) -> bool {
-        self.upkeep.operators.were_obeyed
+    /// Whether a recovery that has succeeded since the last call was needed.
+    pub fn take_recovery(&mut self) -> Option<bool> {
+        self.upkeep.operators.outcome.take()
     }
 
     pub fn check_margin(&self, asked: Time, overlay: &mut Overlay, out: &mut Outbox) -> Option<Reply> {

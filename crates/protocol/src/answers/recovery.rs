@@ -9,8 +9,8 @@ use crate::{Effect, Reply, RequestId, Time};
 pub struct Operators {
     /// Each with the time at which it asked.
     waiting: Vec<(RequestId, Time)>,
-    /// One has been told that the fleet does without whoever is silent.
-    pub were_obeyed: bool,
+    /// Whether the recovery that has just succeeded was needed.
+    pub outcome: Option<bool>,
 }
 
 impl Operators {
@@ -33,7 +33,9 @@ impl Operators {
     }
 
     pub fn tell(&mut self, reply: &Reply, out: &mut Outbox) {
-        self.were_obeyed |= matches!(reply, Reply::Recovered { .. });
+        if let Reply::Recovered { was_needed, .. } = *reply {
+            self.outcome = self.outcome.max(Some(was_needed));
+        }
         self.waiting.drain(..).for_each(|(request, _)| out.emit(Effect::Reply(request, reply.clone())));
     }
 

@@ -204,6 +204,10 @@ impl Peer {
             self.receive(self.out.me(), body);
             self.advance_truth();
         }
+        if let Some(was_needed) = self.answers.take_recovery() {
+            let lacks_a_site = self.live_sites() < self.out.config().sites_in_use().count();
+            self.readiness.on_recovery(was_needed, lacks_a_site, &self.overlay);
+        }
         let Self { out, overlay, jobs, spread, answers, schedule, .. } = self;
         looking::look_at_disk(jobs, out);
         if on_beat {
@@ -212,9 +216,6 @@ impl Peer {
         // 2. Tell the neighbours what has changed, and ask for what is missing. Readiness is judged by the passes.
         spread.catalog.announce(jobs, overlay, out);
         self.passes.advance(&spread.catalog, jobs, overlay, out);
-        if answers.has_recovered() {
-            self.readiness.give_up_on_the_silent();
-        }
         self.readiness.advance(on_beat, jobs, overlay, out);
         self.debts.advance(jobs, overlay, out);
         spread.files.advance(jobs, overlay, out);

@@ -145,7 +145,7 @@ impl Peer {
         }
     }
 
-    fn live_sites(&self) -> usize {
+    pub(super) fn live_sites(&self) -> usize {
         (0..self.out.config().sites).filter(|&site| !self.overlay.usable(site).is_empty()).count()
     }
 

@@ -77,8 +77,13 @@ impl Readiness {
     }
 
     /// No disk that is away is a source any more, so those that answer are as full as any will be.
-    pub fn give_up_on_the_silent(&mut self) {
-        self.is_filled = true;
+    /// A recovery that was not needed ends only a wait for the silent, and never a refill.
+    pub fn on_recovery(&mut self, was_needed: bool, lacks_a_site: bool, overlay: &Overlay) {
+        let Stage::Comparing(outcomes) = &self.stage else { return };
+        // In a whole fleet, any other peer waits for its gateways' refill.
+        let may_await_the_silent = lacks_a_site || overlay.gateway_since().is_some();
+        self.is_filled |=
+            was_needed || (may_await_the_silent && holds_what_all_had(outcomes, overlay).is_ok());
     }
 
     pub fn is_comparing(&self) -> bool {
