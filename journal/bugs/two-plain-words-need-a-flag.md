@@ -2,7 +2,7 @@
 
 Class 5. Open. Found by the outside test of the readers' fixes.
 
-**Seen.** Buildings whose `source` is `google` or `microsoft` are refused without `--column source=none`. Named cables that are `aérien` or `souterrain` are refused without `--column status=none`. 0.4 read both.
+**Seen.** Buildings whose `source` is `google` or `microsoft` are refused without `--column source=none`. Named cables that are `aérien` or `souterrain` are refused without `--column status=none`. 0.4 read both. Origins are refused too if one is a yes in some language, as in `SIM`, `OSM` and `IBGE`.
 
 **Cause.** They have the shape of [an unknown yes and no](an-unknown-mark-loses-an-exchange.md), and of [an unknown status](a-status-in-an-unknown-language-is-built.md).
 

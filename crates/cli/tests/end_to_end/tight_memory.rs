@@ -167,4 +167,8 @@ fn a_peer_of_many_threads_under_a_limit_on_addresses_proves_a_job_that_fits() {
     let submit = format!("submit job.stp --wait --time-limit {} --patience 10", PATIENCE.as_secs() - 10);
     let ran = fleet.ask_at(&fleet.api(0), &submit);
     assert!(ran.stdout.contains("optimal"), "it is not proved: {}", ran.stderr);
+    // By the processor, since on a busy machine the clock measures the other tests.
+    let stat = std::fs::read_to_string(format!("/proc/{}/stat", fleet.pid(0).as_raw_nonzero())).unwrap();
+    let ticks: u64 = stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum();
+    assert!((1..2000).contains(&ticks), "it took {ticks} hundredths of a second");
 }

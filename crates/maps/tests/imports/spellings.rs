@@ -183,7 +183,11 @@ fn a_mark_that_looks_like_an_origin_loses_no_exchange() {
 #[test]
 fn two_origins_or_two_kinds_of_cable_need_no_flag() {
     let cables = layer(["aérien", "souterrain"].map(|own| line(&DIRECT, json!({"name": "7", "pose": own}))));
-    for own in [with_sources(&["google", "microsoft"]), Town { existing: Some(cables), ..block() }] {
+    for own in [
+        with_sources(&["google", "microsoft"]),
+        with_sources(&["SIM", "OSM", "IBGE"]),
+        Town { existing: Some(cables), ..block() },
+    ] {
         let is_read = own.import(&gridwise_maps::Budget::unlimited()).is_ok();
         known::fails("two-plain-words-need-a-flag", "it is refused", || assert!(is_read, "it is refused"));
     }
