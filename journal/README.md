@@ -37,6 +37,7 @@ Read these five first:
 | [versions](versions.md) | A fleet runs one release, and the disk's format has a number apart from the wire's |
 | [silent-sites](silent-sites.md) | A silent site's work is claimed at once, and searched last |
 | [stealing](stealing.md) | Work flows to a site that is getting poor, before it runs dry |
+| [dividing-threads](dividing-threads.md) | One rule divides the fleet's threads among jobs |
 | [priorities](priorities.md) | Peers move between jobs by weight, gently near the aim, and a new priority is a stamped hint |
 | [spines](spines.md) | Real trees are combs, and the spine must not pass from thief to thief |
 | [idle-fleets](idle-fleets.md) | A roll call, so that an idle fleet waits for no lease |

@@ -574,3 +574,19 @@ The check took any forgotten job of a line for its end. It now asks for the dele
 |---|---|---|
 | `a_run_that_nobody_planned_to_continue_survives_a_kill` | It took the first save to be 2 s old, and one may now come at 0.9 s | Same assertions, but it kills after a later save. A kill after an early one is left to `a_crash_takes_back_no_tree_or_bound_that_was_shown` |
 | `assert_ends_though_it_dies` | Not wrong, only refactored | As strict: same seeds, limits and assertion |
+
+## Second readings after 0.4: readers, memory, shares and disks
+
+Expected failures that became plain tests, with the same assertions, are left out.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `no_promise_is_broken_in_any_scenario` plays one scenario a core (14a7c963) | On two cores, yes: 462 s of processor in 360 | The same from nine cores up. Each scenario is untouched. On fewer cores they no longer starve each other |
+| Three sheets with `NA` must be refused (28389a3b) | Yes, or in part. Each demanded one of two readings | Against a wrong price, yes. The sheet with one attribute is no longer played |
+| `SIM, OSM, IBGE` must be refused (5d2363c9) | No. But the same rule lost an exchange for `sim, nao, talvez` | Not on reading a good file, so the case is also [an expected failure](bugs/two-plain-words-need-a-flag.md) |
+| `a_peer_of_many_threads_under_a_limit_on_addresses_proves_a_job_that_fits` (895159b7) | Most likely. Its 20 s measured a machine with eight busy threads a core | At first not on time, so it got 20 s of processor. The reader also asked to see the new form fail without the fix, and for a timing under load. Neither was done |
+| `a_shared_presolve_gets_about_half_of_the_threads_beside_a_batch` (d382b350) | No. Its first bound of 0.75 failed on [a real shortfall](bugs/a-map-borrows-too-little-of-a-large-machine.md) | Its author's 0.65 was not. It is now 0.9 on equal machines, and 0.7 on unequal ones, beside an expected failure at 0.9 |
+| `a_record_that_ends_before_it_is_read` (0a99ed29) | It sealed short records with today's number, and none of format 12 is short | The same assertions, for formats 10 and 11 |
+| The test of links before the upgrade (591627ff) | In part: it slept past the unsafe second | Stricter on restores, with 12 cases for 4. The backup is an expected failure again |
+| `nor_until_they_have_that_of_a_job_that_still_runs`, `heirs_outvote_a_snapshot`, `an_endgame_that_is_saved_after_each_pass_keeps_its_gap_and_its_proof` | Too weak: each passed with a bug planted | Stricter. Every assertion stays |
+| `test_a_field_of_the_other_kind_of_plan_is_not_dropped` | Outdated: its field moved within the form | The same input and assertions |

@@ -6,30 +6,36 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [A copy of a plan's layers forgets the rented duct that it only taps](a-copy-of-a-plans-layers-forgets-rented-duct.md) | Open |
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
+| [An unknown mark under `source` may still pass for an origin](a-mark-passes-for-an-origin.md) | Open |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
-| [A plan with no cable forgets the rented duct that serves it](a-plan-with-no-cable-forgets-what-was-built.md) | Open |
+| [A note of progress is told from a road's attribute only by its heading](a-note-of-progress-is-told-by-its-heading.md) | Open |
 | [A status in an unknown language, under an unknown heading, counts as built](a-status-in-an-unknown-language-is-built.md) | Cannot be fixed |
-| [The bill of a file that 0.4 mispriced shows the new rate](an-old-bill-has-the-new-rate.md) | Open |
-| [An unknown word under `source` marks no exchange](an-unknown-mark-loses-an-exchange.md) | Open |
+| [A tariff's `any` or `all` turns its row off](a-word-for-anything-turns-a-tariff-off.md) | Open |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
-| [`NA` in a tariff has two readings](na-in-a-tariff-has-two-readings.md) | Open |
+| [Half of an exchange's drop is dug twice](half-an-exchanges-drop-is-dug-twice.md) | Open |
+| [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
 | [A banned drop took a neighbour's built one](a-ban-took-a-neighbours-built-drop.md) | Fixed |
 | [A ban by line took more than was named](a-ban-took-more-than-its-line.md) | Fixed |
 | [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
+| [A blank in a road's or a duct's column made a plan's cable unbuilt](a-blank-in-anothers-column-unbuilt-a-cable.md) | Fixed |
 | [A blank `serve` beside ones was a yes](a-blank-serve-beside-ones.md) | Fixed |
 | [A bridge over a bend was joined to it](a-bridge-over-a-bend-was-joined-to-it.md) | Fixed |
+| [A budget of `500.000` was 500](a-budget-of-500-000-was-500.md) | Fixed |
 | [A building whose outer way was tagged too was two sites](a-building-tagged-twice.md) | Fixed |
 | [A building's built drop was cut short, or passed over](a-built-drop-lost-to-a-neighbours.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
 | [A built `Drop` served the neighbours](a-built-drop-with-a-capital.md) | Fixed |
 | [Existing cable that was drawn along a bridge was linked to the road beneath](a-cable-along-a-bridge-met-the-road-beneath.md) | Fixed |
 | [Existing cable that ended on a bridge was linked to the road beneath](a-cable-came-down-from-a-bridge.md) | Fixed |
+| [A cable that two earlier plans held no longer served the site at its end](a-cable-in-two-plans-lost-its-last-site.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
 | [`--built 1` freed cable with `abandoned=1`](a-code-for-built-freed-abandoned-cable.md) | Fixed |
 | [A plan in another format paid its fees again](a-converted-plan-paid-its-fees-again.md) | Fixed |
 | [A cost of 1.400 was read as 1.4, though its author's other sheet had decimal commas](a-cost-of-1400-was-read-as-1-4.md) | Fixed |
+| [A Ctrl-Z stayed in the last line](a-ctrl-z-stayed-in-the-last-line.md) | Fixed |
 | [A curve left another map's plan in place](a-curve-left-another-maps-plan.md) | Fixed |
 | [A curve never asked again for a missing solve](a-curve-never-asked-again.md) | Fixed |
 | [A curve proved a coverage impossible that could be met](a-curve-sought-all-premises-on-the-wrong-part.md) | Fixed |
@@ -43,19 +49,26 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A gnomonic system had two meanings](a-gnomonic-system-had-two-meanings.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
 | [A KML attribute's shown name was passed over](a-kml-fields-shown-name-was-passed-over.md) | Fixed |
+| [A known yes under `source` marked no exchange](a-known-yes-lost-an-exchange.md) | Fixed |
 | [A later phase paid no rent for leased duct](a-later-phase-paid-no-rent.md) | Fixed |
 | [A later spelling of yes beat the first row](a-later-yes-beat-the-first-row.md) | Fixed |
 | [A layer with `kind` and `metres` passed for a plan](a-layer-passed-for-a-plan.md) | Fixed |
+| [A layer's name was taken for a level](a-layers-name-was-taken-for-a-level.md) | Fixed |
 | [A longer row for 1.1 priced the code 1.10](a-longer-row-took-code-1-10.md) | Fixed |
 | [A column that the user named did not count](a-named-column-did-not-count.md) | Fixed |
 | [A new exchange's old fee paid for its neighbour](a-new-exchanges-fee-paid-for-its-neighbour.md) | Fixed |
 | [A variant's new tariff lost to a row with more conditions, and "changed nothing"](a-new-tariff-lost-to-a-fuller-row.md) | Fixed |
 | [A northing under `X` moves the towns](a-northing-under-x-moves-the-towns.md) | Fixed |
+| [Beside a penalty, `--round auto` left a plan with prizes no digits](a-penalty-took-the-digits-of-a-plan.md) | Fixed |
 | [A place on a missing road named another, 600 m away](a-place-named-a-road-far-away.md) | Fixed |
 | [A formula's stored 0 was believed if the workbook said nothing of calculation](a-placeholder-with-no-word-of-calculation.md) | Fixed |
 | [A plan left out built cable that it needed](a-plan-left-out-the-built-drop-that-it-needed.md) | Fixed |
+| [A plan with no cable forgot the duct that serves it](a-plan-with-no-cable-forgets-what-was-built.md) | Fixed |
+| [What a planner had noted of the works in a plan was ignored, or misread](a-plans-notes-of-progress-were-ignored.md) | Fixed |
 | [A cost at a price for each premise was subtracted from another](a-priced-cost-was-subtracted.md) | Fixed |
+| [A `.prj` whose name was in another case was passed over](a-prj-in-another-case-was-passed-over.md) | Fixed |
 | [A tree from Python kept the figures of the solve that its graph came from](a-python-tree-kept-an-earlier-solves-figures.md) | Fixed |
+| [A quick restore from hard links passed for a backup, and a cancelled job ran again](a-quick-restore-passed-for-a-backup.md) | Fixed |
 | [A comma within quotes after a space moved the later cells](a-quoted-comma-after-a-space-moved-cells.md) | Fixed |
 | [With `--transit` and no exchange, a reach took away the plan of one site alone](a-reach-took-a-lone-sites-plan-away.md) | Fixed |
 | [A column of remarks turned its rows of tariffs off, with only a warning](a-remark-turns-a-tariff-off.md) | Fixed |
@@ -72,11 +85,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A GeoJSON shape's own `crs` was passed over](a-shapes-own-crs.md) | Fixed |
 | [A drop round the end of a river took a site's straight drops away](a-slanting-drop-took-straight-ones-away.md) | Fixed |
 | [A stream got a class, and was dug](a-stream-got-a-class.md) | Fixed |
+| [A `Study` misread some arguments](a-study-misread-its-arguments.md) | Fixed |
 | [A variant's tree in Python had the old weights of the edges that were repriced](a-studys-tree-kept-its-old-weights.md) | Fixed |
 | [A study's tree lacked the served sites that have no edge](a-studys-tree-lacked-its-lone-sites.md) | Fixed |
 | [A coordinate system's name beat its parameters, and any number passed for EPSG's](a-systems-name-beat-its-parameters.md) | Fixed |
 | [`compare` left out every answer after a line that was none](a-table-left-out-later-answers.md) | Fixed |
 | [A table within a case lifted the bound, or stopped the checker](a-table-within-a-case-was-not-checked.md) | Fixed |
+| [A tariff's `name` or `source` turned its row off](a-tariffs-label-turned-it-off.md) | Fixed |
 | [A cable far away could change where a town met a route that doubles back](a-tie-fell-by-the-order-of-an-index.md) | Fixed |
 | [A town beside a route was not joined to the cable that is built along it](a-town-met-only-the-first-of-two-lines.md) | Fixed |
 | [A town that was taken in lost its revenue](a-town-that-was-taken-in-lost-its-revenue.md) | Fixed |
@@ -84,12 +99,16 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A user's own column was added to an old plan's spend](a-users-column-was-taken-for-a-fee.md) | Fixed |
 | [`--built` was ignored where no column of statuses had its value](a-value-for-built-was-ignored.md) | Fixed |
 | [In Python's tree of a view, an edge had one street's length and another's course](a-views-edge-had-another-streets-course.md) | Fixed |
+| [With a reach, a wide building's built drop was dug again](a-wide-buildings-drop-was-dug-again.md) | Fixed |
 | [An edge that was added by hand was in no bill](an-added-edge-was-in-no-bill.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [An edit of a prize that sites share missed the bill](an-edit-of-a-shared-prize-missed-the-bill.md) | Fixed |
 | [An instance that was saved again lost its legend, or was refused for its start](an-editor-lost-the-legend.md) | Fixed |
 | [An exchange was lost to a program's spelling of yes](an-exchange-was-lost-to-its-spelling.md) | Fixed |
+| [A bill showed a rate that had not priced its cables, and called the difference rounding](an-old-bill-has-the-new-rate.md) | Fixed |
 | [A second phase that 0.3 wrote rents its own trench](an-old-second-phase-rents-its-own-trench.md) | Fixed |
+| [An unknown yes under `source`, beside blanks or a no, marked no exchange](an-unknown-mark-loses-an-exchange.md) | Fixed |
+| [A letter that cannot be seen hid a heading or a class](an-unseen-letter-hid-a-heading.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
 | [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
@@ -141,6 +160,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The table in a placemark's description was hidden, or lost letters](kml-table-was-misread.md) | Fixed |
 | [A job of 0.2 with a loosely written toll showed other edges after the upgrade](loose-tolls-changed-at-the-upgrade.md) | Fixed |
 | [Minus zero closed an edge](minus-zero-closed-an-edge.md) | Fixed |
+| [`NA` in a tariff had two readings](na-in-a-tariff-has-two-readings.md) | Fixed |
 | [`NA` in a tariff turned its row off](na-in-a-tariff-turned-its-row-off.md) | Fixed |
 | [A name led to an earlier job, and `export --all` left jobs out, if the first peer was cut off or empty](name-resolved-at-a-cut-off-peer.md) | Fixed |
 | [The tariff for Naples priced every road](naples-priced-every-road.md) | Fixed |
@@ -149,6 +169,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`--column status=none` for one file freed another's planned cable](no-status-for-one-file-freed-anothers-planned-cable.md) | Fixed |
 | [No test would have seen a change in ties or fragments between releases](no-test-saw-ties-or-fragments-change.md) | Fixed |
 | [numpy's first heading was lost](numpys-first-heading-was-lost.md) | Fixed |
+| [numpy's mark hid a class](numpys-mark-hid-a-class.md) | Fixed |
 | [`--crs` in degrees moved a GeoJSON that it was not meant for, or nothing](old-degrees-taken-for-the-wrong-file.md) | Fixed |
 | [A lower bound can fall while a peer of 0.2 is alive](old-peers-show-unchecked-bounds.md) | Fixed |
 | [One shape that was cut short made every route straight](one-bad-shape-straightened-every-route.md) | Fixed |
@@ -186,6 +207,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The first heading that matched won, whatever it held](the-first-heading-won.md) | Fixed |
 | [A comment changed the costs, and `check` certified that](toll-comment-changes-cost.md) | Fixed |
 | [`--transit` did nothing with `--reach`](transit-ignored-with-reach.md) | Fixed |
+| [Two currencies were added up](two-currencies-were-added-up.md) | Fixed |
 | [Two drops that met on a road were one cable](two-drops-were-one-cable.md) | Fixed |
 | [A connection was paid twice, or not at all](two-rules-for-the-same-site.md) | Fixed |
 | [Two studies in one folder gave each other's optimum as proved](two-studies-in-one-folder-swapped-their-plans.md) | Fixed |
@@ -212,13 +234,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
+| [An export from before 0.5 can take the name from another branch of its line](an-old-export-follows-another-branch.md) | Open |
 | [A life that is shorter than one step of a root adds nothing](one-long-step-begins-again.md) | Open |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
-| [The others pass `/readyz` before a returning machine has offered its longer search](ready-peers-overlook-a-longer-search.md) | Open |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
 | [Snapshots of two disks take an answer back while its other holders are away](two-snapshots-take-an-answer-back.md) | Cannot be fixed |
 | [Behind one address a certificate was spliced from several peers' proofs](a-certificate-was-spliced-from-several-peers.md) | Fixed |
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
+| [A crash just after a deletion lost the proof that the job's successor was to get](a-crash-after-a-forget-lost-a-late-proof.md) | Fixed |
 | [A proved job left the list when its record was deleted](a-deleted-record-took-a-proved-job-off-the-list.md) | Fixed |
 | [A disk that was rolled back under its running peer was believed alone](a-disk-rolled-back-under-its-peer-had-an-heir.md) | Fixed |
 | [Exact work that reached a successor with a gap late stayed on one disk](a-gap-kept-exact-work-on-one-disk.md) | Fixed |
@@ -234,13 +257,16 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Under Slurm, a job that began before the last had ended started an empty fleet](a-quick-sbatch-started-an-empty-fleet.md) | Fixed |
 | [A fleet whose disks were all copied waited for ever for a machine that had been removed](a-removed-machine-stopped-a-copied-fleet.md) | Fixed |
 | [A requeue under Slurm started an empty fleet on other nodes](a-requeue-started-an-empty-fleet.md) | Fixed |
+| [A restored job took the name of a proved one, on another branch of its line](a-restored-job-took-another-branchs-name.md) | Fixed |
 | [A backup from a fleet's first days took answers back, and obeyed a revoked user](a-restored-sole-keeper-believed-itself.md) | Fixed |
 | [With every copy of its file lost, a retried job showed no tree where one had been shown](a-retry-outruns-the-keeper-that-remembers.md) | Fixed |
+| [A `solve` that could not start a thread showed a tree that it had not saved](a-run-without-threads-did-not-save-its-tree.md) | Fixed |
 | [A sound job was set aside when its one well peer was away for 15 s](a-short-absence-failed-a-sound-job.md) | Fixed |
 | [Wiped or stale peers retired a site that held every job, or was alive](a-site-was-retired-with-no-quorum.md) | Fixed |
 | [One retry with the ticket of a fleet that was gone stopped every list](a-stale-ticket-stops-the-list.md) | Fixed |
 | [Keepers that stood still now and then never moved a dead one's weight](a-stall-began-the-grace-again.md) | Fixed |
 | [A stopped job's plan was of an older tree, for 40 s](a-stopped-jobs-plan-was-of-an-older-tree.md) | Fixed |
+| [A stopped `solve` showed a tree and a bound that it had not saved](a-stopped-solve-showed-what-it-had-not-saved.md) | Fixed |
 | [An empty machine at a moved keeper's address was taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Fixed |
 | [A queued job whose file was torn or deleted left the list without a word](a-torn-file-takes-a-queued-job-off-the-list.md) | Fixed |
 | [A peer that mended a torn plan wrote older ledgers over newer ones](a-torn-plan-put-older-ledgers-back.md) | Fixed |
@@ -267,10 +293,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Peers that restarted on full disks could never make room](full-disks-could-not-restart.md) | Fixed |
 | [A fleet that might go back took files whose new lines changed nothing](idle-lines-break-the-way-back.md) | Fixed |
 | [A fresh `solve` that had done next to nothing deleted a better saved run](idle-run-deletes-saved-run.md) | Fixed |
+| [Each kill lost the whole search for a certificate's lost part](kills-kept-a-certificate-from-ending.md) | Fixed |
 | [A job was listed while its file was on no disk](listed-with-its-file-on-no-disk.md) | Fixed |
 | [Four machines returned from a cut of 5 s as four others died, and the five refused](majority-returns-into-a-loss.md) | Fixed |
 | [`may-wipe` counted deleted files, and those on hung disks](may-wipe-counted-from-memory.md) | Fixed |
 | [`may-wipe` took older ledgers for a copy of a longer search](may-wipe-overlooked-a-longer-search.md) | Fixed |
+| [`may-wipe --site` let the last copy of a file go, once its machine was off the list](may-wipe-overlooked-a-removed-machine.md) | Fixed |
 | [`may-wipe` let the only copies of a search go](may-wipe-overlooked-a-search.md) | Fixed |
 | [`may-wipe` let the last copy of a file go, if its peer could not read it just then](may-wipe-overlooked-files-that-could-not-be-read.md) | Fixed |
 | [`may-wipe` said yes for a machine that was down, and held the last copy of a search](may-wipe-overlooks-a-dead-machines-search.md) | Fixed |
@@ -287,9 +315,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One failed read of a job's file hid it until the peer was restarted](passing-read-error-loses-the-file.md) | Fixed |
 | [Python destroyed an earlier certificate before it had a new one](python-empties-the-certificates-folder.md) | Fixed |
 | [A search that only one peer had the memory for lived on that peer alone](ready-peers-lack-the-progress.md) | Fixed |
+| [The others pass `/readyz` before a returning machine has offered its longer search](ready-peers-overlook-a-longer-search.md) | Fixed |
 | [A peer that lacked a whole search passed `/readyz`](ready-straight-after-a-cut.md) | Fixed |
 | [`/readyz` let an operator take the quorum down, one peer at a time](ready-while-keepers-are-gone.md) | Fixed |
 | [A peer with a damaged copy of a job's file passed `/readyz`](ready-without-the-file.md) | Fixed |
+| [`recover` founded a new fleet beside the one survivor, which had missed a revocation](recover-overlooked-a-late-survivor.md) | Fixed |
 | [Keys from before a site was added made the peers throw their identities away](rekey-from-a-backup-drops-the-keepers.md) | Fixed |
 | [Resuming with a gap that was met dropped the saved search, and spoilt the certificate](resuming-within-the-gap-drops-the-search.md) | Fixed |
 | [An honest planner's new job was acknowledged by a revoked machine, which read it, and afterwards nobody else could](revoked-machine-acknowledges-and-reads-a-new-job.md) | Fixed |
@@ -324,12 +354,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [Peers that have all missed a machine's revocation cannot tell it from the last of the fleet](a-thief-passes-for-an-operator.md) | Open |
-| [A user who is revoked between `--rekey` and the restart keeps her new file](new-keys-undo-a-revocation.md) | Open |
+| [After a revocation had failed, a name could be added again while its old token worked](a-failed-revocation-let-a-name-be-added-again.md) | Fixed |
+| [After two `--rekey`s, a revocation missed the files of the first](a-second-rekeying-undid-a-revocation.md) | Fixed |
 | [`revoke` from a backup missed a credential that followed a revocation which nobody had seen](a-token-follows-an-unseen-revocation.md) | Fixed |
 | [Adding a user again left a token that only looked expired](adding-a-user-again-left-the-old-token.md) | Fixed |
 | [A user who had had 115 tokens could not be revoked](an-often-renewed-user-could-not-be-revoked.md) | Fixed |
 | [With the default flags, a revoked user downloaded every job from a peer that was cut off](cut-off-peer-serves-a-revoked-reader.md) | Fixed |
 | [A peer whose disk hung never learnt of a revocation, dropped out of the fleet, and went on serving the revoked user](hung-disk-deafens-a-peer-to-revocations.md) | Fixed |
+| [A user who is revoked between `--rekey` and the restart keeps her new file](new-keys-undo-a-revocation.md) | Fixed |
 | [The command and Python sent their tokens to a revoked machine](old-client-file-hands-its-token-to-a-revoked-machine.md) | Fixed |
 | [The fleet told Prometheus to scrape a revoked machine, and so to send it a token](prometheus-is-sent-to-a-revoked-machine.md) | Fixed |
 | [`init --rekey` issued a working admin's file to a revoked user](rekey-brings-back-a-revoked-user.md) | Fixed |
@@ -351,7 +383,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A blackout that also costs one disk of three, or one site's disks of two, needs an operator](a-blackout-and-a-wipe-need-an-operator.md) | Cannot be fixed |
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
-| [Under a limit on addresses, a peer of many threads fails a job that fits its memory](a-limit-on-addresses-fails-jobs-that-fit.md) | Open |
 | [A bare majority refuses if the machine of one of its keepers has just rebooted](a-rebooted-keeper-makes-no-bare-majority.md) | Cannot be fixed |
 | [A forged certificate can make the checker copy a wide clause at each edit](folds-copy-a-wide-clause.md) | Open |
 | [Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
@@ -371,6 +402,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job was set aside for a cursor that a cancelled job had left](a-job-was-blamed-for-an-idle-cursor.md) | Fixed |
 | [A job was set aside for the memory of the job before it](a-job-was-blamed-for-the-last-ones-cursor.md) | Fixed |
 | [A KML number was text under its shown name](a-kml-number-was-text-under-its-shown-name.md) | Fixed |
+| [Full disks could not forget a large job that had been resumed](a-large-tree-kept-full-disks-from-forgetting.md) | Fixed |
+| [Under a limit on addresses, a peer of many threads fails a job that fits its memory](a-limit-on-addresses-fails-jobs-that-fit.md) | Fixed |
 | [A million premises with revenues in cents were refused](a-million-revenues-were-refused.md) | Fixed |
 | [A solve under a limit on memory aborted now and then as a thread began](a-new-thread-aborted-a-solve.md) | Fixed |
 | [A peer that booted before its name server exited with the code that no supervisor restarts](a-passing-fault-ended-a-peer-for-good.md) | Fixed |
@@ -379,6 +412,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A region that fell into many pieces showed a bound of 0 for minutes](a-piece-waited-and-no-bound-showed.md) | Fixed |
 | [A poll took a keeper's old boot for its new one, and its peer refused for ever](a-poll-took-an-old-boot-for-a-new-one.md) | Fixed |
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
+| [Recovered peers were never ready, and could not retire the site that was lost](a-recovered-fleet-was-never-ready.md) | Fixed |
 | [A bare majority waited for an operator if one of its peers had just been restarted](a-restarted-keeper-made-no-bare-majority.md) | Fixed |
 | [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
 | [A row of large stars stood still](a-row-of-stars-stood-still.md) | Fixed |
@@ -386,6 +420,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One site with hundreds of drops kept presolve from ending](a-site-with-many-drops-stood-still.md) | Fixed |
 | [A batch was refused for want of a quorum while the fleet was taking it](a-slow-disk-fails-a-batch.md) | Fixed |
 | [A small peer of many threads outgrows its memory on another peer's tasks](a-small-helper-outgrows-its-memory.md) | Fixed |
+| [A crashed node's lock made a Slurm site start with empty directories](a-stale-lock-started-a-slurm-site-empty.md) | Fixed |
 | [A floor that nobody could reach stopped the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Fixed |
 | [Beside a job that must run alone, a lighter job could wait for ever](a-suspect-never-ends-its-turn.md) | Fixed |
 | [A town with duct, a reach and no exchange stood still](a-town-with-duct-stands-still.md) | Fixed |
@@ -435,6 +470,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |
 | [Three kinds of upload took far more memory to read than their room](odd-files-outgrow-their-room.md) | Fixed |
 | [One planner's batch kept every other planner out](one-batch-keeps-other-users-out.md) | Fixed |
+| [One read that hung kept every peer unready](one-hung-read-kept-every-peer-unready.md) | Fixed |
 | [After a restart, a fleet of one site refuses a job for good](one-site-waits-for-a-second.md) | Fixed |
 | [Very many parallel edges kept a trivial file busy for two minutes](parallel-edges-hang-the-first-tree.md) | Fixed |
 | [Peers that had each aborted once passed an easy job to and fro](peers-pass-a-presolve-to-and-fro.md) | Fixed |
@@ -472,21 +508,25 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Open |
-| [One user's batch of maps takes the helpers that another user's map is due](a-batch-of-maps-takes-another-users-helpers.md) | Open |
+| [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
+| [A machine that is cloned from another's whole disk shares its identity](a-cloned-disk-shares-its-identity.md) | Open |
+| [A directory that is copied to a new address leaves a dead machine on the list](a-copied-directory-leaves-a-dead-machine.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
-| [A penalty with which the tolls just fit refuses a map](a-penalty-that-just-fits-refuses-a-map.md) | Open |
-| [A retry across an upgrade from 0.3 makes a second job, if it has `round` and a huge prize](a-retry-with-a-huge-prize-makes-a-twin.md) | Open |
+| [Beside another user's batch, a map gets only three quarters of its due of large machines](a-map-borrows-too-little-of-a-large-machine.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
+| [`restore --trust` of a job that was restored already leaves two jobs of one name](a-trusted-copy-shares-its-name.md) | Open |
 | [While a new answer waits for its file's second copy, the last one is refused too](a-waiting-answer-hides-the-last.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
+| [With no times of birth and a dead machine, the upgrade from 0.4 waits for an operator](an-upgrade-without-births-passes-for-a-restore.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
-| [Python refuses huge floats](python-refuses-huge-floats.md) | Open |
+| [New keys bring back a site whose `site retire` was interrupted](new-keys-bring-back-a-retired-site.md) | Open |
+| [Python refuses huge floats on a fleet, for a certificate and in a study](python-refuses-huge-floats.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
-| [Three peers set aside a map that one of the same size proves alone](three-peers-fail-a-job-that-one-proves.md) | Open |
+| [Two origins, or two kinds of cable, need a flag](two-plain-words-need-a-flag.md) | Open |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
+| [One user's batch of maps takes the helpers that another user's map is due](a-batch-of-maps-takes-another-users-helpers.md) | Fixed |
 | [A batch was half submitted](a-batch-was-half-submitted.md) | Fixed |
 | [On a slow line a batch's probes took the place of its files, and an upload that broke late was not sent again](a-batchs-probes-filled-its-line.md) | Fixed |
 | [After a blackout, a small peer refused for good a file that the fleet takes](a-blackout-made-a-file-too-large.md) | Fixed |
@@ -494,6 +534,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A built drop lost its site](a-built-drop-lost-its-site.md) | Fixed |
 | [On a busy machine, a peer grew by more than its test allowed](a-busy-peer-grows-by-a-mebibyte.md) | Fixed |
 | [A certificate that can never come passed for an outage](a-certificate-that-cannot-come-passed-for-an-outage.md) | Fixed |
+| [Exports gained a field, and kept their format's number](a-changed-export-kept-its-number.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [A job that was placed in another site could wait two seconds for its file](a-claim-overtook-its-job-at-the-gateway.md) | Fixed |
 | [Behind one address, a command stays with a peer that is cut off](a-command-stays-with-a-cut-off-peer.md) | Fixed |
@@ -502,7 +543,9 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A crash took back a bound that `solve` had shown, and a draft that it had made](a-crash-takes-back-a-shown-bound.md) | Fixed |
 | [A curve misread its flags](a-curve-misread-its-flags.md) | Fixed |
 | [A curve outran its time limit](a-curve-outran-its-time-limit.md) | Fixed |
+| [A cut left the job of a proof's gaps in the fleet](a-cut-left-the-job-of-a-proofs-gaps.md) | Fixed |
 | [A test took one run's longest wait in a cut for a certainty](a-cuts-longest-wait-was-one-draw.md) | Fixed |
+| [A budget that Python had computed was refused](a-decimal-budget-was-refused.md) | Fixed |
 | [The simulator holds the fleet to a deletion that damage took from every disk](a-deletion-that-no-disk-kept.md) | Fixed |
 | [A long download that breaks off is not tried again](a-download-that-breaks-off-is-not-tried-again.md) | Fixed |
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
@@ -525,13 +568,16 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a blackout, a keeper could send long votes abroad for a moment](a-keeper-sends-long-votes-after-a-blackout.md) | Fixed |
 | [A large city showed no tree](a-large-city-showed-no-tree.md) | Fixed |
 | [One finely drawn outline kept `import` busy for minutes](a-large-outline-took-minutes.md) | Fixed |
+| [A KML's late declaration crashed the import](a-late-declaration-crashed-the-import.md) | Fixed |
 | [A layer in UTF-16 was said to have no sites](a-layer-in-utf-16-had-no-sites.md) | Fixed |
 | [A planner that was a leaf found helpers in one site only](a-leaf-found-helpers-in-one-site.md) | Fixed |
+| [A line was drawn on to its town without a word](a-line-was-drawn-on-unsaid.md) | Fixed |
 | [A machine with a presolve on all its threads looked idle](a-machine-with-a-presolve-looked-idle.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [A dead machine left the list when a live one moved to its address](a-moved-machine-hid-a-dead-one.md) | Fixed |
 | [A job's name broke the plot of variants](a-name-broke-a-plot.md) | Fixed |
 | [A name that looks like an id is not found](a-name-that-looks-like-an-id-is-not-found.md) | Fixed |
+| [A `recover` that was not needed passed a half-filled disk for a full one](a-needless-recovery-ended-a-refill.md) | Fixed |
 | [With a reach, one site's new drop did not serve its neighbours](a-neighbours-drop-serves-nobody.md) | Fixed |
 | [A peer waited for a file that its new feeder had already](a-new-feeder-offered-nothing.md) | Fixed |
 | [A peer that became a leaf while it caught up stayed unready](a-new-leaf-waits-for-a-checkpoint.md) | Fixed |
@@ -539,16 +585,19 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that had been paused advised `gridwise recover`, while every keeper lived](a-paused-peer-advised-a-recovery.md) | Fixed |
 | [A peer waited for ever to store the end of a job whose file was lost](a-peer-waits-to-store-an-end-without-a-file.md) | Fixed |
 | [A penalty that no plan needs refused a map with sites](a-penalty-overflowed-the-tolls.md) | Fixed |
+| [A penalty with which the tolls just fit refused a map](a-penalty-that-just-fits-refuses-a-map.md) | Fixed |
 | [A plan as a Shapefile was taken for one from 0.3](a-plan-as-a-shapefile-was-taken-for-an-old-one.md) | Fixed |
 | [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
 | [A peer that fetched a job's answer made the job unreadable](a-refill-made-a-job-unreadable.md) | Fixed |
 | [A refused cancellation cancelled](a-refused-cancel-cancelled.md) | Fixed |
+| [A job's record gained a field, and kept the number of 0.4's format](a-released-format-changed-under-its-number.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [After a restart of every peer, answers waited for files that one site held](a-restart-makes-answers-wait-for-files.md) | Fixed |
 | [After a stopped job was restored, `may-wipe` never said yes for a machine that was down](a-restored-job-barred-a-dead-machines-wipe.md) | Fixed |
 | [A restored job got a second successor](a-restored-job-got-a-second-successor.md) | Fixed |
 | [A variant that is tried again on the page is two jobs](a-retried-variant-is-two-jobs.md) | Fixed |
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
+| [A retry across an upgrade made a second job, if it had `round` and a huge prize](a-retry-with-a-huge-prize-makes-a-twin.md) | Fixed |
 | [A retry with prizes and `round` became a second job after the upgrade](a-retry-with-rounded-prizes-made-a-twin.md) | Fixed |
 | [While a large site returned, its relays were made keepers and then replaced again](a-returning-site-changed-its-keepers-twice.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
@@ -635,7 +684,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A map with no exchange was not rooted once its tolls were lean, and its proof stalled](lean-tolls-lose-the-rooting.md) | Fixed |
 | [A job that outgrows the small peers can make many of them run short at once](many-small-peers-try-a-large-job.md) | Fixed |
 | [`may-wipe` never freed a leaf, and a new peer denied that a machine existed](may-wipe-did-not-ask-the-fleet.md) | Fixed |
+| [R's `NA` beside `Asphalt` was refused](na-beside-asphalt-was-refused.md) | Fixed |
 | [`--rekey` with no `authority.toml` dropped the `--names`](new-keys-for-a-lost-authority-lost-the-names.md) | Fixed |
+| [Nine scenarios at once starved on two cores](nine-scenarios-starved-on-two-cores.md) | Fixed |
+| [No alert fired while an old machine's return stopped every list](no-alert-while-a-rival-stopped-every-list.md) | Fixed |
 | [A job that fitted no peer waited for as long as any peer spoke the previous protocol](nothing-is-set-aside-during-an-upgrade.md) | Fixed |
 | [Inventories that were over shut out new ones](old-inventories-shut-out-new-ones.md) | Fixed |
 | [A link that failed as the fleet was founded left one site refusing](one-broken-link-silenced-a-site.md) | Fixed |
@@ -643,6 +695,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One large rounded job broke the page for every job](one-large-rounded-job-breaks-the-page.md) | Fixed |
 | [On a cover of 50,000 terminals one round of the cut LP kept all other methods waiting](one-round-of-the-lp-takes-a-minute.md) | Fixed |
 | [One submission that reached two peers at once was searched twice](one-ticket-two-roots.md) | Fixed |
+| [Ordinary exports were refused](ordinary-exports-were-refused.md) | Fixed |
 | [A packed file was refused for a fault that it did not have](packed-files-were-blamed-for-their-cells.md) | Fixed |
 | [The page dropped a job's rounding, and a price of 0, and failed on an odd name](page-drops-what-was-given.md) | Fixed |
 | [The page's form went on after Close, and did not say which files became jobs](page-form-outlives-its-dialog.md) | Fixed |
@@ -651,6 +704,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The page's what-if test clicked a popup that was fading out](page-test-clicks-a-fading-popup.md) | Fixed |
 | [Parameters and flags were dropped unsaid](parameters-were-dropped-unsaid.md) | Fixed |
 | [A site that lacked twenty jobs compared each of them eight times](passes-repeat-each-other.md) | Fixed |
+| [Input with only one reading was refused](plain-input-was-refused.md) | Fixed |
 | [`plan` refused every answer and plan of 0.2](plan-refused-the-answers-of-0-2.md) | Fixed |
 | [The check of probing took the square of the sites that share two places](probing-searched-a-masts-clauses.md) | Fixed |
 | [Python kept step with a balancer](python-kept-step-with-a-balancer.md) | Fixed |
@@ -678,6 +732,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [With prizes, rounded bounds were much further apart than promised](rounded-prizes-exceed-the-stated-gap.md) | Fixed |
 | [A rounded answer cost more than its start](rounding-worsens-the-start.md) | Fixed |
 | [The only partitions of real peers passed without being played](scenarios-pass-unplayed.md) | Fixed |
+| [On machines of unequal size a user got a third of her due, or half as much again](shares-counted-machines-and-not-threads.md) | Fixed |
 | [A user who was due half of the fleet got 7%](shares-were-fair-only-at-one-peer.md) | Fixed |
 | [A SIGTERM was lost while a peer started itself again](sigterm-is-lost-in-a-restart.md) | Fixed |
 | [A peer that was told to stop before it served died of the signal](sigterm-kills-a-starting-peer.md) | Fixed |
@@ -689,16 +744,20 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Tests paused a peer, and went on before it had stopped](tests-signal-a-peer-and-do-not-wait.md) | Fixed |
 | [The promise of throughput left out presolve, which is all of a real map's solve](the-fifth-promise-left-out-presolve.md) | Fixed |
 | [Behind one address, the page's download of a certificate failed](the-page-asked-another-peer-for-a-certificate.md) | Fixed |
+| [The page could not choose a sheet of towns, routes or tariffs](the-page-could-not-choose-a-sheet.md) | Fixed |
 | [The page dropped fields, and took no Shapefile of towns](the-page-dropped-fields.md) | Fixed |
 | [The page offered a banned cable, and named false causes](the-page-named-false-causes.md) | Fixed |
 | [The page needed a newer browser for maps and files](the-page-needed-a-newer-browser.md) | Fixed |
 | [The page parsed every rounded job again](the-page-parsed-every-rounded-job-again.md) | Fixed |
+| [Behind one address, the page stayed with a peer that was cut off](the-page-stayed-with-a-cut-off-peer.md) | Fixed |
 | [The page waited up to an hour for a frozen peer](the-page-waited-for-a-frozen-peer.md) | Fixed |
+| [The program's own pages filled a peer with the least `--memory`](the-program-filled-the-smallest-peer.md) | Fixed |
 | [The smallest job of a batch now and then pays for another job's turn](the-smallest-job-pays-for-anothers-turn.md) | Fixed |
 | [After some use, a peer with the least `--memory` asks no larger one for a job's edges](the-smallest-peers-cannot-ask-for-edges.md) | Fixed |
 | [After an upgrade from 0.3, a fleet was dark for two syncs a job](the-upgrade-converted-before-it-served.md) | Fixed |
 | [After the upgrade, a restored line's later jobs had lost their links](the-upgrade-unlinked-a-restored-line.md) | Fixed |
 | [An LP that had settled left a group cut off for some rounds](threads-leave-a-group-cut-off-for-some-rounds.md) | Fixed |
+| [Three peers set aside a map that one of the same size proves alone](three-peers-fail-a-job-that-one-proves.md) | Fixed |
 | [One line end changed the cost of an old file, and nothing said why](tolls-become-comments-unsaid.md) | Fixed |
 | [Between towns, lengths were on a sphere](town-lengths-on-a-sphere.md) | Fixed |
 | [On real graphs, the whole fleet's pace dipped at fixed ages, and a crash got the blame](trials-stall-the-whole-fleet.md) | Fixed |
