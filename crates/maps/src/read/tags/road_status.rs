@@ -1,6 +1,6 @@
 //! Whether a road is there on the ground. Most statuses of roads are about something else, such as who keeps them.
 
-use super::status::{CHOOSE, Saying};
+use super::status::{CHOOSE, Saying, USUAL};
 use super::status_words::{Heading, Word, unbuilt_folder};
 use super::words::{HIGHWAY, said};
 use crate::error::{quote, quote_all};
@@ -15,9 +15,6 @@ use std::hash::BuildHasher;
 
 /// A `class` of `planned` is a route that the planner has drawn.
 const OF_CLASSES: [&str; 2] = [HIGHWAY, "fclass"];
-/// Also as a Shapefile cuts them.
-pub(super) const USUAL: [&str; 6] =
-    [STATUS, "lifecycle", "road_status", "road_statu", "lifecycle_status", "lifecycle_"];
 const FEATURES_AT_ONCE: usize = 4096;
 
 pub struct RoadStatuses<'a> {

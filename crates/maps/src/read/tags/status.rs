@@ -2,7 +2,6 @@
 //!
 //! Cable whose status is not understood is not free: the file is refused, with what to give.
 
-use super::road_status;
 use super::status_column::{Column, FEW_VALUES, fits, in_an_unknown_language};
 use super::status_words::{Heading, Word, is_about_works, is_plainly_built, unbuilt_folder};
 use super::words::HIGHWAY;
@@ -18,6 +17,9 @@ use crate::{Budget, ImportError};
 use indexmap::IndexMap;
 
 const NEW: &str = "new";
+/// The headings of a road's status, also as a Shapefile cuts them.
+pub(super) const USUAL: [&str; 6] =
+    [STATUS, "lifecycle", "road_status", "road_statu", "lifecycle_status", "lifecycle_"];
 const BYTES_PER_VALUE: usize = 200;
 pub const CHOOSE: &str =
     "Name the column that counts as --column status=HEADING, or give --column status=none";
@@ -75,7 +77,7 @@ fn progress(fields: &Fields, hints: &Hints) -> Fields {
         _ if is_a_plans_column(name) => false,
         _ if is_named(name) => true,
         Heading::Flag { means_built: true, .. } | Heading::Status if is_about_works(name) => true,
-        Heading::Status => !road_status::USUAL.contains(&&**name) && Word::of(text) == Word::Absent,
+        Heading::Status => !USUAL.contains(&&**name) && Word::of(text) == Word::Absent,
         _ => false,
     };
     sayings(fields).filter(is_noted).fold(Fields::default(), |all, (name, text)| all.with(&name, text))
