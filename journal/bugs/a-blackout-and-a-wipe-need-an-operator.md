@@ -5,6 +5,9 @@ Class 4. Cannot be fixed.
 **Seen.** By three fault tests of the simulator, and then by an outside test on real peers. All machines lose their power, and one of three comes back empty. The fleet refuses until an operator runs `recover`, which keeps all that the other disks hold. Release 0.4 answered by itself.
 By the same rule a fleet of any size waits if it is restored from copies but for one empty keeper.
 
+The promises' check met it on nine peers too, in `upgrade-in-faults` with seed 504227931. The peers were upgraded a few at a time, so those of 0.4 had left site a with one keeper. That one was wiped, and the upgrade left the other five no heirs.
+They refused for 75 s, until its old disk came back. Nothing was lost. This is read from the logs, and no test has that scene yet. The argument below may not cover it, since two whole sites had their disks.
+
 **Cause.** It is the price of [not taking an empty machine for a keeper](a-stranger-at-a-moved-keepers-address.md) where one old disk could then decide.
 
 **Why no fix exists.** c1 loses its power first, and a snapshot is made of b1. a1 and b1 acknowledge a cancel, and lose theirs. a1's disk goes into a machine that is cut off, a1 gets an empty one, and b1 is rolled back.
