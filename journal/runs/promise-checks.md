@@ -446,3 +446,11 @@ The check's blackouts keep `/dev/shm`, so its peers return as [heirs](../heirs.m
 
 Of 354 reproducers 352 held. [One showed](../bugs/three-peers-fail-a-job-that-one-proves.md), and `a-short-absence-fails-a-sound-job` could not set its scene: it needs peers that abort at every start under a limit on data, and [they no longer do](../bugs/a-peer-short-of-memory-aborts-at-every-start.md).
 Someone who wrote neither set the limit later in a copy, so that they abort again. That copy shows with 0.4 and holds here, in one run each. `crates/sim/src/tests/absences.rs` holds the same promise.
+
+## At 4c7240e1
+
+With seed 504227931, 37 of 40 parts held, over 104,556 calls. No answer was wrong, lost or taken back. `upgrade-in-faults` [waited for a wiped keeper](../bugs/a-blackout-and-a-wipe-need-an-operator.md).
+`sites-wiped-in-turn` and `fresh-start-large`, of 54 peers each, refused for too long, and did so again in a replay. Both times they had under three cores, beside other work, so they were [starved](../bugs/starved-peers-refuse-for-too-long.md).
+Both had held at dfd2a1e8, on another seed. That peers have since grown dearer is not ruled out.
+
+Of the 354 reproducers none showed, and two could not set their scenes. One is the stale one above. In `a-remembered-seed-is-not-dialled` the control itself took up to 49 s, twice, on a busy machine.
