@@ -265,13 +265,22 @@ def test_a_penalty_takes_no_digits_from_a_tree_with_prizes(unit, penalty, termin
     assert tree.graph["cost"] * (1 - 1e-11) < tree.graph["lower_bound"] <= tree.graph["cost"]
 
 
+@known_bug("a-huge-prize-takes-the-digits-of-a-plan")
+def test_a_huge_prize_takes_no_digits_from_a_tree():
+    draw, grid = random.Random(1), networkx.grid_2d_graph(5, 5)
+    networkx.set_edge_attributes(grid, {edge: draw.random() for edge in grid.edges}, "weight")
+    prizes = {node: draw.random() / 2 for node in grid if node != (4, 4)}
+    best = gridwise.solve(grid, [(0, 0), (4, 4)], prizes=prizes).graph["cost"]
+    tree = gridwise.solve(grid, [(0, 0)], prizes=prizes | {(4, 4): 1e18})
+    assert tree.graph["lower_bound"] == pytest.approx(best)
+
+
 def test_a_fleet_keeps_those_digits_and_proves_them(lab, tmp_path):
     tree = beside_a_penalty(1, 1e15, [(0, 0), (4, 4)], on=gridwise.Fleet(lab.client, lab.apis), certificate=tmp_path)
     assert tree.graph["cost"] * (1 - 1e-11) < tree.graph["lower_bound"]
     gridwise.check(tmp_path)
 
 
-@known_bug("a-copy-of-a-plans-layers-forgets-rented-duct")
 def test_a_copy_of_a_plans_layers_keeps_the_duct_that_it_only_taps(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("roads.csv").write_text('wkt\n"LINESTRING(9 48,9.01 48)"\n')

@@ -10,4 +10,4 @@ Class 1. Fixed. Found by the outside test of the fix for notes of progress. It w
 
 **Test.** `a_roads_own_flag_is_no_note_of_progress` and `a_plan_and_a_layer_that_were_merged_keep_their_own_statuses` in `crates/maps/tests/imports/progress.rs`.
 
-**Cost.** A note under `active` must be named. [The heading is still a guess](a-note-of-progress-is-told-by-its-heading.md).
+**Cost.** The heading was still a guess, until [plans listed their roads' columns](a-note-of-progress-is-told-by-its-heading.md).

@@ -11,4 +11,4 @@ To show rented duct as a cable, at a rate of 0, was tried first. To force that c
 
 **Test.** `a_plan_whose_sites_are_all_served_at_one_spot_stands_for_those_before_it` and `rented_duct_that_a_plan_only_taps_is_not_billed_and_keeps_its_rent`, in `crates/maps/tests/imports/laws/quarters.rs`.
 
-**Cost.** The bill counts the metres of the free cable. A copy that a GIS makes of the plan's features alone has no head, and [still forgets rented duct](a-copy-of-a-plans-layers-forgets-rented-duct.md).
+**Cost.** The bill counts the metres of the free cable. A copy that a GIS makes of the plan's features alone has no head, so [its sites keep the duct too](a-copy-of-a-plans-layers-forgets-rented-duct.md).

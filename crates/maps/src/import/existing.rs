@@ -1,12 +1,15 @@
 //! What is there already: layers of cable, and earlier plans.
 
 use super::customers::Customer;
+use super::inherited;
 use crate::ImportError;
 use crate::earth;
+use crate::error::quote;
 use crate::join::{Crowded, TOUCH_METRES};
-use crate::plan::{Cover, UNUSED_DUCT};
+use crate::plan::Cover;
 use crate::price::row::{DROP, EXISTING};
 use crate::price::tariffs::Tariffs;
+use crate::read::gis::unused_duct::{self, UNUSED_DUCT};
 use crate::read::gis::{
     self, Dataset, Feature, Fields, Geometry, OWN_TRENCH, PREMISES_BEYOND, Purpose, Reader, Region, Source,
     is_borrowed, is_dropped, is_of_plan, is_same_word, strip_plan,
@@ -14,6 +17,8 @@ use crate::read::gis::{
 use crate::read::table::Hints;
 use crate::read::tags::status::{Status, Statuses};
 use crate::read::tags::{self, CLASS};
+use crate::roads::ways::Ways;
+use std::collections::BTreeSet;
 
 /// Of one file.
 pub type Cables = Vec<(Geometry, Feature)>;
@@ -22,14 +27,13 @@ pub type Cables = Vec<(Geometry, Feature)>;
 pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, Vec<Customer>), ImportError> {
     let has_only_sites = file.layer.is_some_and(|layer| layer.eq_ignore_ascii_case("sites"));
     // A plan may come without its sites.
-    let read_customers = || {
-        Vec::from_iter(
-            reader.read(file, Purpose::Sites).unwrap_or_default().into_iter().filter_map(Customer::of),
-        )
+    let read_sites = || {
+        let mut sites = reader.read(file, Purpose::Sites).unwrap_or_default();
+        sites.retain(|site| is_of_plan(&site.attributes.fields()));
+        sites
     };
-    let (mut customers, mut cables) =
-        (if has_only_sites { read_customers() } else { Vec::new() }, Vec::new());
-    if customers.is_empty() {
+    let (mut sites, mut cables) = (if has_only_sites { read_sites() } else { Vec::new() }, Vec::new());
+    if sites.is_empty() {
         cables = reader.read_near(file, Purpose::Cables, region)?;
         tags::name_classes(
             cables.iter_mut().map(|(_, cable)| cable),
@@ -38,15 +42,21 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
         );
         cables = tags::read_all(cables, file.file.name, reader.budget)?;
         if cables.is_empty() || cables.iter().any(|(_, cable)| is_of_plan(&cable.attributes.fields())) {
-            customers = read_customers();
-        }
-        if cables.is_empty()
-            && let Some(duct) = gis::facts(file.file.bytes, &[UNUSED_DUCT]).text(&[UNUSED_DUCT])
-        {
-            let duct = Source { bytes: duct.as_bytes(), ..file.file }.into();
-            cables = Reader::plain(reader.budget).read_near(&duct, Purpose::Cables, region)?;
+            sites = read_sites();
         }
     }
+    let kept = sites.iter().map(|site| site.attributes.fields()).filter(|site| !is_dropped(site));
+    let ducts = kept.filter_map(|mut site| unused_duct::take(&mut site)).collect::<Result<BTreeSet<_>, _>>();
+    let in_head = || gis::facts(file.file.bytes, &[UNUSED_DUCT]).text(&[UNUSED_DUCT]);
+    let ducts = match cables.is_empty().then(in_head).flatten() {
+        Some(duct) => BTreeSet::from([duct.into_bytes()]),
+        None => ducts.map_err(|fault| ImportError::in_file(file.file.name, fault))?,
+    };
+    for duct in &ducts {
+        let duct = Source { bytes: duct, ..file.file }.into();
+        cables.extend(Reader::plain(reader.budget).read_near(&duct, Purpose::Cables, region)?);
+    }
+    let customers = sites.into_iter().filter_map(Customer::of).collect();
     cables.retain(|(_, cable)| !is_dropped(&cable.attributes.fields()));
     Ok((cables, customers))
 }
@@ -54,16 +64,30 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
 /// Of each of a file's cables.
 pub fn statuses(
     file: &Dataset,
-    cables: &Cables,
+    cables: &mut Cables,
+    roads: &Ways,
     hints: &Hints,
     tariffs: &Tariffs,
     reader: Reader,
 ) -> Result<Vec<Status>, ImportError> {
+    let doubtful = inherited::settle(cables, roads, hints)?;
     let all = cables.iter().map(|(_, cable)| (cable.attributes.fields(), cable.folders()));
     let statuses = Statuses::read(all, hints, file.layer, reader.account(file.file), reader.budget)?;
     statuses.require_a_known_language(|name| tariffs.has_column(name))?;
     let of = |own: &Feature| statuses.of(&own.name(Purpose::Cables), &own.attributes.fields(), own.folders());
-    cables.iter().map(|(_, cable)| of(cable)).collect()
+    let sure = |(_, cable): &(Geometry, Feature)| match of(cable)? {
+        Status::Unbuilt((name, _)) if doubtful.contains(&name) && is_of_plan(&cable.attributes.fields()) => {
+            let fault = format!(
+                "{}: {} says that it is not built, but this plan does not say whether that column is yours or its roads'. \
+                 If it is yours, name it as --column status=HEADING. If not, give --column status=none",
+                cable.name(Purpose::Cables),
+                quote(&name)
+            );
+            Err(ImportError::in_file(file.file.name, fault))
+        }
+        status => Ok(status),
+    };
+    cables.iter().map(sure).collect()
 }
 
 /// A plan has a copy of each duct that it uses, as that was then. Where a layer of cable is given too, the layer says whose it

@@ -2,6 +2,7 @@
 
 mod customers;
 mod existing;
+mod inherited;
 mod request;
 mod roads;
 mod towns;

@@ -52,8 +52,8 @@ impl Import<'_> {
         ways.add_roads(roads, reader, &self.hints, &tariffs, &areas, &mut report)?;
         let cables = self.existing.iter().map(|file| existing::read(file, reader, &region));
         let (mut cables, earlier): (Vec<_>, Vec<_>) = cables.collect::<Result<_, _>>()?;
-        let statuses = self.existing.iter().zip(&cables).map(|(file, cables)| {
-            budget.for_now(|| existing::statuses(file, cables, &self.hints, &tariffs, reader))
+        let statuses = self.existing.iter().zip(&mut cables).map(|(file, cables)| {
+            budget.for_now(|| existing::statuses(file, cables, &ways, &self.hints, &tariffs, reader))
         });
         let mut statuses = statuses.collect::<Result<Vec<_>, _>>()?;
         customers::mark(&mut sites, &cables, &statuses, earlier, self.rules.reach)?;

@@ -7,7 +7,7 @@ use crate::earth::{self, Plane, Position};
 use crate::hashing::HashMap;
 use crate::price::ground::Rate;
 use crate::price::role::Role;
-use crate::price::row::{CROSSES, DROP};
+use crate::price::row::{CROSSES, DROP, LINK};
 use crate::read::gis::{Attributes, Fields, RATE};
 use crate::roads::access::Access;
 use crate::roads::points::Point;
@@ -173,7 +173,7 @@ impl<'a> Graph<'a> {
         let (straights, leg) = (self.straights, |link: &[usize; 2]| link.map(|node| streets.nodes[node]));
         let all = self.budget.map_spending(&streets.links, |link, budget| straights.along(leg(link), budget));
         let all = all.collect::<Result<_, _>>()?;
-        self.add_straights(links, all, Role::Link, "link")?;
+        self.add_straights(links, all, Role::Link, LINK)?;
         Ok(counts)
     }
 

@@ -109,7 +109,7 @@ impl Recipe {
             ways.push(Way { name, role, class, price, level, attributes });
         }
         let mut streets = Streets::new(ways, nodes, all, self.tracing());
-        streets.taps_every_wall = self.taps_every_wall;
+        streets.is_of_this_release = self.taps_every_wall;
         Some(streets)
     }
 

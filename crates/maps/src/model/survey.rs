@@ -118,7 +118,8 @@ impl Survey {
         warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
-        let (spare, &Streets { tracing, taps_every_wall, .. }) = (Some(Spare::of(&streets)), &streets);
+        let (spare, &Streets { tracing, is_of_this_release: taps_every_wall, .. }) =
+            (Some(Spare::of(&streets)), &streets);
         drop(straights);
         drop_aside((streets, points, access));
         if draft.positions.is_empty() {

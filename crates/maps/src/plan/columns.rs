@@ -1,7 +1,8 @@
 //! The columns of a plan's layers.
 
 use super::items::amount;
-use crate::read::gis::{Fields, RATE};
+use crate::read::gis::{Fields, OF_ROAD, RATE, ROAD_PREFIX};
+use crate::read::tags::progress;
 use steiner::format::Amount;
 
 /// QGIS takes a property called `id` for the feature's own, so a town's is called `town`, and a site's `site`.
@@ -52,31 +53,46 @@ pub const SITE_COLUMNS: &[&str] = &[
 /// Of a site.
 pub const FEE: &str = "connection_cost";
 /// Ours only in some plans, or a GIS's.
-const RESERVED: &[&str] = &["id", "fid", "geom", "change", "phase", "served_at", FEE];
+const RESERVED: &[&str] = &["id", "fid", "geom", "change", "phase", "served_at", FEE, OF_ROAD];
 
 /// A plan of 0.3 has no fees and no shares, so a column of that name is the user's own.
 pub fn fee(site: &Fields) -> Option<Amount> {
     amount(site, FEE).filter(|_| site.get("cost_share").is_some())
 }
 
-/// A feature's own attributes go after ours. One that would clash with those gets a prefix, and so does one whose name that takes.
-pub fn with_attributes(mut fields: Fields, attributes: &Fields, ours: &[&str], prefix: &str) -> Fields {
-    for (name, value) in attributes.iter() {
-        match is_taken(name, attributes, ours, prefix) {
-            true => fields.set(&format!("{prefix}{name}"), value),
-            false => fields.set(name, value),
-        }
-    }
-    fields
+pub fn with_its_sites(fields: Fields, attributes: &Fields) -> Fields {
+    with_all(fields, &apart(attributes, "site_", |name| is_among(name, SITE_COLUMNS)))
 }
 
-fn is_taken(mut name: &str, attributes: &Fields, ours: &[&str], prefix: &str) -> bool {
-    while let Some(rest) = name.strip_prefix(prefix)
-        && attributes.text(&[rest]).is_some_and(|other| Some(other) != attributes.text(&[name]))
-    {
-        name = rest;
-    }
+/// A cable says which they are. Where its planner may note the works, they leave the headings for that free.
+pub fn with_its_roads(fields: Fields, attributes: &Fields, is_new: bool) -> Fields {
+    let is_ours = |name: &str| is_among(name, CABLE_COLUMNS) || (is_new && progress::is_for_notes(name));
+    let own = apart(attributes, ROAD_PREFIX, is_ours);
+    with_all(fields.with(OF_ROAD, progress::list(own.iter().map(|own| own.0))), &own)
+}
+
+pub fn with_all(fields: Fields, more: &Fields) -> Fields {
+    more.iter().fold(fields, |fields, (name, value)| fields.with(name, value))
+}
+
+fn is_among(name: &str, ours: &[&str]) -> bool {
     ours.iter().chain(RESERVED).any(|ours| ours.eq_ignore_ascii_case(name))
+}
+
+/// One that would clash with ours gets a prefix, and so does one whose name that takes.
+fn apart(attributes: &Fields, prefix: &str, is_ours: impl Fn(&str) -> bool) -> Fields {
+    let is_taken = |mut name: &str| {
+        while let Some(rest) = name.strip_prefix(prefix)
+            && attributes.text(&[rest]).is_some_and(|other| Some(other) != attributes.text(&[name]))
+        {
+            name = rest;
+        }
+        is_ours(name)
+    };
+    attributes.iter().fold(Fields::default(), |all, (name, value)| match is_taken(name) {
+        true => all.with(&format!("{prefix}{name}"), value),
+        false => all.with(name, value),
+    })
 }
 
 pub fn to_centimetres(metres: f64) -> f64 {

@@ -2,16 +2,16 @@
 
 use super::atlas::{Atlas, Laid};
 use super::bill::{self, Bill};
-use super::columns::{CABLE_COLUMNS, ROUTE_COLUMNS, SITE_COLUMNS, TOWN_COLUMNS};
+use super::columns::{CABLE_COLUMNS, ROUTE_COLUMNS, SITE_COLUMNS, TOWN_COLUMNS, with_all};
 use super::detail::Detail;
 use super::items::amount;
 use super::layers::Plan;
 use super::rows::Rows;
-use super::spot::UNUSED_DUCT;
 use super::{outliers, seal, tree};
 use crate::earth;
 use crate::hashing::HashSet;
-use crate::price::row::{CROSSES, DROP};
+use crate::price::row::{CROSSES, DROP, LINK};
+use crate::read::gis::unused_duct::{self, UNUSED_DUCT};
 use crate::read::gis::write::Layer;
 use crate::read::gis::write::Row;
 use crate::read::gis::{Fields, Shape};
@@ -34,7 +34,7 @@ fn crossings(cables: &[Row]) -> Vec<Finding> {
     let finding = |Row { polyline, fields }: &Row| {
         let what = fields.text(&[CROSSES]).filter(|_| fields.text(&["status"]).as_deref() == Some("new"))?;
         // A road may have an attribute of that name too.
-        [DROP, "link"].contains(&&*bill::class(fields)).then_some(())?;
+        [DROP, LINK].contains(&&*bill::class(fields)).then_some(())?;
         let (kind, feature) = ("laid_across".into(), "a drop of this plan".into());
         let at = earth::to_centimetres(earth::between([*polyline.first()?, *polyline.last()?], 0.5));
         Some(Finding { kind, feature, detail: format!("it crosses a {what}"), at: Some(at) })
@@ -107,8 +107,14 @@ impl Atlas {
         forgone: Result<&HashSet<u32>, api::Status>,
     ) -> Plan {
         let status = |vertex| status(vertex, forgone.ok());
-        head.set(UNUSED_DUCT, self.unused_duct(&laid, &status));
-        let Rows { cables, sites, mut notes } = self.rows(laid, &status);
+        let duct = self.unused_duct(&laid, &status);
+        let Rows { cables, mut sites, mut notes } = self.rows(laid, &status);
+        if let Some(cells) = duct.as_deref().map(unused_duct::cells) {
+            for site in sites.iter_mut().filter(|site| site.fields.flag("served") == Some(true)) {
+                site.fields = with_all(std::mem::take(&mut site.fields), &cells);
+            }
+        }
+        head.set(UNUSED_DUCT, duct);
         let (cable_columns, site_columns) =
             if self.is_of_roads() { (CABLE_COLUMNS, SITE_COLUMNS) } else { (ROUTE_COLUMNS, TOWN_COLUMNS) };
         head.set(

@@ -4,9 +4,9 @@ use super::bill::Bill;
 use super::drawing::Drawing;
 use super::figures::Figures;
 use super::seal;
-use crate::read::gis::Fields;
 use crate::read::gis::write::Layer;
 use crate::read::gis::write::{self, Row};
+use crate::read::gis::{Fields, OF_ROAD};
 use rayon::prelude::*;
 use std::io::{self, Write};
 
@@ -74,7 +74,7 @@ impl Plan {
     pub fn write_csv(&self, out: impl Write) -> io::Result<()> {
         let row = |row: &Row| {
             let mut fields = row.fields.clone();
-            fields.remove("kind");
+            ["kind", OF_ROAD].into_iter().for_each(|name| fields.remove(name));
             Row::plain(fields)
         };
         let columns = self.cables.columns.strip_prefix(&["kind"]).unwrap_or(self.cables.columns);

@@ -39,5 +39,4 @@ pub use drawing::Drawing;
 pub use figures::{Difference, Figures};
 pub use layers::Plan;
 pub(crate) use skeleton::{Joint, Skeleton};
-pub(crate) use spot::UNUSED_DUCT;
 pub(crate) use start::legs;

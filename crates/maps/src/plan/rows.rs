@@ -1,7 +1,7 @@
 //! The rows of a plan's cables and sites.
 
 use super::atlas::{Atlas, Laid, Town};
-use super::columns::{FEE, SITE_COLUMNS, to_centimetres, with_attributes};
+use super::columns::{FEE, to_centimetres, with_all, with_its_sites};
 use super::feed::{Feed, Stop};
 use super::runs::{self, Run};
 use super::{bill, phases, shares};
@@ -59,8 +59,11 @@ impl Atlas {
             false => {
                 let row = |((&vertex, town), more): ((&u32, &Town), Fields)| Row {
                     polyline: self.places.coordinates(vertex).into_iter().collect(),
-                    fields: with(town_fields(town, connected.contains(&vertex), status(Some(vertex))), &more)
-                        .tight(),
+                    fields: with_all(
+                        town_fields(town, connected.contains(&vertex), status(Some(vertex))),
+                        &more,
+                    )
+                    .tight(),
                 };
                 self.towns.iter().zip(of_tree).map(row).collect()
             }
@@ -130,10 +133,6 @@ impl Atlas {
     }
 }
 
-fn with(fields: Fields, more: &Fields) -> Fields {
-    more.iter().fold(fields, |fields, (name, value)| fields.with(name, value))
-}
-
 fn town_fields(town: &Town, is_connected: bool, status: &str) -> Fields {
     Fields::default()
         .with("kind", "town")
@@ -159,6 +158,6 @@ fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
         .with("source", site.is_source.then_some(true))
         .with("required", site.is_required.then_some(true))
         .with("premises", site.premises());
-    let fields = with_attributes(with(fields, of_tree), &site.attributes.fields(), SITE_COLUMNS, "site_");
+    let fields = with_its_sites(with_all(fields, of_tree), &site.attributes.fields());
     Row { polyline: site.at.into_iter().collect(), fields: fields.tight() }
 }

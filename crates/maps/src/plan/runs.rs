@@ -3,7 +3,7 @@
 
 use super::atlas::{ADDED, Atlas, Laid};
 use super::audit::Audit;
-use super::columns::{CABLE_COLUMNS, to_centimetres, with_attributes};
+use super::columns::{to_centimetres, with_all, with_its_roads};
 use super::ends::Ends;
 use super::feed::{Feed, Node};
 use crate::amounts::decimal;
@@ -14,7 +14,7 @@ use crate::price::quote::Quote;
 use crate::price::role::Role;
 use crate::price::row::DROP;
 use crate::read::gis::write::Row;
-use crate::read::gis::{Fields, OWN_TRENCH, RATE, ROAD_PREFIX};
+use crate::read::gis::{Fields, OWN_TRENCH, RATE};
 use crate::read::place::Place;
 use crate::read::site::Site;
 use crate::read::tags::level::{Level, structure};
@@ -98,11 +98,11 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
         if attributes.text(&["class"]).as_deref() == Some(class) {
             attributes.remove("class");
         }
-        Some(Run::new(
-            feed,
-            Row { polyline, fields: with_attributes(fields, &attributes, CABLE_COLUMNS, ROAD_PREFIX) },
-            end,
-        ))
+        let fields = match role {
+            Role::Drop => with_all(fields, &attributes),
+            _ => with_its_roads(fields, &attributes, role == Role::Road),
+        };
+        Some(Run::new(feed, Row { polyline, fields }, end))
     };
     let runs = drafts.into_par_iter().filter_map(run).collect();
     described.into_par_iter().for_each(drop);

@@ -1,5 +1,6 @@
 //! A plan whose sites are all served at one spot of built cable needs no cable. It still keeps the way from there to a road,
-//! or the next quarter would dig that again. Free cable is shown. Rented duct would have to be paid for, so it is only in the head.
+//! or the next quarter would dig that again. Free cable is shown. Rented duct would have to be paid for, so it is
+//! [kept apart](crate::read::gis::unused_duct).
 
 use super::atlas::{Atlas, Laid};
 use super::columns::CABLE_COLUMNS;
@@ -12,9 +13,6 @@ use crate::read::gis::write::{self, Layer};
 use crate::read::gis::{Fields, Shape};
 use indexmap::IndexMap;
 use steiner::format::Amount;
-
-/// In a plan's head.
-pub const UNUSED_DUCT: &str = "unused_duct";
 
 impl Atlas {
     pub(super) fn with_its_spot(&self, mut laid: Vec<Laid>) -> Vec<Laid> {

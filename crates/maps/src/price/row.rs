@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 pub const DROP: &str = "drop";
+/// The class of new cable across a gap.
+pub const LINK: &str = "link";
 /// What a drop crosses, if anything.
 pub const CROSSES: &str = "crosses";
 pub const EXISTING: &str = "existing";

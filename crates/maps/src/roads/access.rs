@@ -6,6 +6,7 @@ use super::pieces::{Piece, Spot};
 use super::points::Point;
 use super::rules::Rules;
 use super::streets::{Foot, Segment, Streets};
+use super::{halves, links};
 use crate::earth::Plane;
 use crate::join::{Index, TOUCH_METRES};
 use crate::price::ground::Ground;
@@ -52,21 +53,15 @@ pub fn find<'a>(
     budget: &Budget,
     report: &mut Report,
 ) -> Result<Vec<Access>, ImportError> {
-    let (mut all, mut parts) = search(points, false, streets, ground, rules, budget)?;
-    // Existing cable changes which parts are near, and which are of use. It must take away nothing that a site had without it.
-    let bare = streets.without_cable(|streets| search(points, true, streets, ground, rules, budget));
-    if let Some((bare, clusters)) = bare.transpose()? {
-        let has_exchange = points.iter().any(|point| point.is_source() && point.wanted().is_some());
-        for (taps, bare) in all.iter_mut().zip(bare) {
-            // With no exchange, one tree must be able to serve them all.
-            if has_exchange || taps.is_in_reach || !taps.feet.is_empty() {
-                taps.feet.extend(bare.feet);
-                taps.rim.extend(bare.rim);
-                taps.is_in_reach |= bare.is_in_reach;
-            }
-        }
-        let roads = streets.pieces.iter().filter(|piece| streets.ways[piece.way].role == Role::Road);
-        parts.extend(roads.filter(|piece| clusters.contains(&piece.cluster)).map(|piece| piece.part));
+    let (mut all, mut parts) = search_twice(points, streets, ground, rules, budget)?;
+    let gaps = halves::gaps(points, all.iter().map(|taps| &taps.feet[..]), streets, rules)?;
+    if !gaps.links.is_empty() {
+        links::lay(streets, &gaps.links, report);
+        streets.find_parts();
+        (all, parts) = search_twice(points, streets, ground, rules, budget)?;
+    }
+    for (point, foot) in gaps.feet {
+        all[point].feet.extend(parts.contains(&streets.pieces[foot.spot.piece].part).then_some(foot));
     }
     streets.keep(&parts, report);
     let mut found = Vec::new();
@@ -89,6 +84,33 @@ pub fn find<'a>(
         found.push(Access { drops, rim, is_in_reach: taps.is_in_reach });
     }
     Ok(found)
+}
+
+/// With the existing cable, and without it.
+fn search_twice(
+    points: &[Point],
+    streets: &mut Streets,
+    ground: &Ground,
+    rules: Rules,
+    budget: &Budget,
+) -> Result<(Vec<Taps>, Net), ImportError> {
+    let (mut all, mut parts) = search(points, false, streets, ground, rules, budget)?;
+    // Existing cable changes which parts are near, and which are of use. It must take away nothing that a site had without it.
+    let bare = streets.without_cable(|streets| search(points, true, streets, ground, rules, budget));
+    if let Some((bare, clusters)) = bare.transpose()? {
+        let has_exchange = points.iter().any(|point| point.is_source() && point.wanted().is_some());
+        for (taps, bare) in all.iter_mut().zip(bare) {
+            // With no exchange, one tree must be able to serve them all.
+            if has_exchange || taps.is_in_reach || !taps.feet.is_empty() {
+                taps.feet.extend(bare.feet);
+                taps.rim.extend(bare.rim);
+                taps.is_in_reach |= bare.is_in_reach;
+            }
+        }
+        let roads = streets.pieces.iter().filter(|piece| streets.ways[piece.way].role == Role::Road);
+        parts.extend(roads.filter(|piece| clusters.contains(&piece.cluster)).map(|piece| piece.part));
+    }
+    Ok((all, parts))
 }
 
 /// Each site's taps, and the parts that a plan can use.

@@ -92,7 +92,7 @@ impl Drops<'_> {
     /// Wherever a line that costs anything meets a building's wall. All are as near, and the cable may come by any.
     fn at_walls(self, at: &Place, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
         let (streets, mut feet) = (self.streets, Vec::new());
-        if at.is_point() || !streets.taps_every_wall {
+        if at.is_point() || !streets.is_of_this_release {
             return Ok(feet);
         }
         let is_open = |piece: &Piece| {

@@ -36,7 +36,7 @@ pub fn add(
 ) -> Result<(), ImportError> {
     let mut links = Links { streets, ground, budget, found: Vec::new(), carried: HashSet::default() };
     links.close_gaps(Role::Road, snap, |_, other| streets.ways[other.way].role == Role::Road, report)?;
-    let (between_roads, mut gaps) = (links.found.len(), 0);
+    let between_roads = links.found.len();
     if streets.has(Role::Existing) {
         let mut cables = DisjointSet::with_len(streets.nodes.len());
         for piece in streets.pieces.iter().filter(|piece| streets.ways[piece.way].role == Role::Existing) {
@@ -61,19 +61,27 @@ pub fn add(
         };
         links.close_gaps(Role::ExistingDrop, snap, is_apart, report)?;
     }
-    let mut known = HashSet::default();
-    for (number, spots @ [from, to]) in links.found.into_iter().enumerate() {
-        let ends @ [one, other] = spots.map(|spot| streets.cut(spot));
-        if one != other && known.insert([one.min(other), one.max(other)]) {
+    let found = links.found;
+    lay(streets, &found[..between_roads], report);
+    streets.gaps = streets.links.len();
+    lay(streets, &found[between_roads..], report);
+    streets.find_parts();
+    Ok(())
+}
+
+/// Those that the streets do not have yet.
+pub(super) fn lay(streets: &mut Streets, found: &[[Spot; 2]], report: &mut Report) {
+    let key = |[one, other]: [usize; 2]| [one.min(other), one.max(other)];
+    let mut known: HashSet<_> = streets.links.iter().copied().map(key).collect();
+    for &spots @ [from, to] in found {
+        let ends = spots.map(|spot| streets.cut(spot));
+        if ends[0] != ends[1] && known.insert(key(ends)) {
             streets.links.push(ends);
-            gaps += usize::from(number < between_roads);
             let metres = earth::metres(from.at, to.at);
             let detail = format!("cable may cross a gap of {metres:.1} m to it, at the price of a drop");
             report.add(Kind::Linked, &streets.way_of(to.piece).name, detail, Some(from.at));
         }
     }
-    streets.find_parts(gaps);
-    Ok(())
 }
 
 impl Links<'_> {

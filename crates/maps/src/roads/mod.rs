@@ -6,6 +6,7 @@
 pub mod access;
 pub mod chains;
 pub mod drops;
+mod halves;
 mod islands;
 mod legs;
 mod lines;

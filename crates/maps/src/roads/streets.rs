@@ -39,10 +39,13 @@ pub struct Streets {
     pub pieces: Vec<Piece>,
     pub legs: Legs,
     pub tracing: Tracing,
-    /// False for the variants of a stored instance that has one wall for each road. They must differ from it by their change alone.
-    pub taps_every_wall: bool,
+    /// False for the variants of an instance from 0.4 or before, which has one wall for each road and joins up no half-built
+    /// drop. They must differ from it by their change alone.
+    pub is_of_this_release: bool,
     /// Straight new cable across a gap between two nodes.
     pub links: Vec<[usize; 2]>,
+    /// So many of them, at the start, are between roads.
+    pub gaps: usize,
     /// By piece, and by centimetres along it.
     cuts: Vec<BTreeMap<u64, usize>>,
     index: Index<Segment>,
@@ -68,8 +71,9 @@ impl Streets {
             pieces,
             legs,
             tracing,
-            taps_every_wall: true,
+            is_of_this_release: true,
             links: Vec::new(),
+            gaps: 0,
             cuts,
             index,
             roles,
@@ -255,11 +259,10 @@ impl Streets {
         self.cuts.iter().enumerate().flat_map(|(piece, cuts)| cuts.values().map(move |&node| (piece, node)))
     }
 
-    /// The first `gaps` links are between roads.
-    pub fn find_parts(&mut self, gaps: usize) {
+    pub fn find_parts(&mut self) {
         let is_free = |way: &Way| way.role != Role::Road && way.price == 0.0;
         let all = self.joined(|_| true, &self.links);
-        let roads = self.joined(|way| way.role == Role::Road, &self.links[..gaps]);
+        let roads = self.joined(|way| way.role == Role::Road, &self.links[..self.gaps]);
         let free = self.joined(is_free, &[]);
         for piece in &mut self.pieces {
             piece.part = all.root_of(piece.ends[0]);

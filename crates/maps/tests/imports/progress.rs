@@ -38,13 +38,18 @@ fn cable_that_is_noted_as_unbuilt_is_still_to_pay_with_its_connections() {
         ("built", [json!("yes"), json!("no")]),
         ("built", [json!(1), json!(null)]),
         ("built", [json!("x"), json!(null)]),
+        ("built", [json!("2026-03-01"), json!(null)]),
+        ("install_date", [json!("1/3/2026"), json!("")]),
+        ("lifecycle", [json!("built"), json!("planned")]),
+        ("planned", [json!(null), json!("yes")]),
+        ("active", [json!("yes"), json!("no")]),
         ("build_status", [json!("built"), json!("planned")]),
         ("build_status", [json!("built"), json!("under construction")]),
     ] {
         noted(street(TARIFFS), column, values).plan().assert_costs(REST);
     }
     let mut town = noted(street(TARIFFS), "works", [json!("complete"), json!("pending")]);
-    town.plan().assert_costs(0.0);
+    assert!(town.fault().contains("`works` is `pending`"));
     town.hints.columns = Renames::parse(&["status=works".to_owned()]).unwrap();
     town.plan().assert_costs(REST);
     // Built cable beyond a gap connects nobody.
@@ -52,31 +57,96 @@ fn cable_that_is_noted_as_unbuilt_is_still_to_pay_with_its_connections() {
     noted(town, "built", [json!("no"), json!("yes")]).plan().assert_costs(2000.0 + 300.0);
 }
 
-/// With its own plan, unedited, whose road has this attribute and whose drop has not.
-fn on_a_road_that_is(flag: &str) -> Town {
-    let town = Town {
-        roads: layer([line(&[[0.0, 0.0], [500.0, 0.0]], json!({flag: "yes"}))]),
-        sites: layer([point([0.0, 0.0], json!({"source": 1})), point([500.0, 20.0], json!({}))]),
-        ..street(TARIFFS)
-    };
-    let plan = Solved::in_detail(town.plan().file, Detail::new(true, None, None).unwrap()).map;
-    Town { existing: Some(plan.to_string().into()), ..town }
+/// A street whose road has these attributes.
+fn flagged(attributes: Value) -> Town {
+    Town { roads: layer([line(&[[0.0, 0.0], [500.0, 0.0]], attributes)]), ..street(TARIFFS) }
+}
+
+fn in_full(town: &Town) -> Value {
+    Solved::in_detail(town.plan().file, Detail::new(true, None, None).unwrap()).map
+}
+
+fn edited(mut plan: Value, edit: impl Fn(&mut Value)) -> Option<Vec<u8>> {
+    let all = plan["features"].as_array_mut().unwrap().iter_mut().map(|own| &mut own["properties"]);
+    all.filter(|own| own["kind"] == "cable").for_each(edit);
+    Some(plan.to_string().into())
 }
 
 #[test]
 fn a_roads_own_flag_is_no_note_of_progress() {
-    on_a_road_that_is("active").plan().assert_costs(0.0);
-    on_a_road_that_is("existing").plan().assert_costs(0.0);
-    let again = on_a_road_that_is("built").plan().cost;
-    known::fails("a-note-of-progress-is-told-by-its-heading", "paid twice", || {
-        assert!(again < 1.0, "paid twice: {again}");
-    });
+    for (name, value) in [
+        ("active", "yes"),
+        ("built", "yes"),
+        ("built", "no"),
+        ("complete", "Y"),
+        ("resurfacing_status", "planned"),
+        ("cycleway", "proposed"),
+    ] {
+        let sites = layer([point([0.0, 0.0], json!({"source": 1})), point([500.0, 20.0], json!({}))]);
+        let mut town = Town { sites, ..flagged(json!({name: value})) };
+        town.hints.columns = Renames::parse(&["status=none".to_owned()]).unwrap();
+        let existing = edited(in_full(&town), |_| {});
+        // The roads may since have lost the column.
+        Town { existing, sites: town.sites, ..street(TARIFFS) }.plan().assert_costs(0.0);
+    }
 }
 
 #[test]
 fn a_note_of_progress_counts_under_a_heading_that_roads_have() {
-    let rest = noted(street(TARIFFS), "lifecycle", [json!("built"), json!("planned")]).plan().cost;
-    known::fails("a-note-of-progress-is-told-by-its-heading", "free", || assert!(rest > 1.0, "free"));
+    for (name, built, unbuilt) in [("built", "yes", ""), ("lifecycle", "built", "planned")] {
+        let town = flagged(json!({name: built}));
+        for plan in [in_full(&town), town.plan().map] {
+            let existing =
+                edited(plan, |own| own[name] = json!(if own["to"] == "b" { unbuilt } else { built }));
+            Town { existing, ..town.clone() }.plan().assert_costs(REST);
+        }
+    }
+}
+
+#[test]
+fn a_column_that_is_named_for_the_roads_is_a_note_only_if_it_was_written_over() {
+    let mut town = flagged(json!({"works": "pending"}));
+    town.hints.columns = Renames::parse(&["status=works".to_owned()]).unwrap();
+    Town { existing: edited(in_full(&town), |_| {}), ..town.clone() }.plan().assert_costs(0.0);
+    let note = |own: &mut Value| own["works"] = json!(if own["to"] == "b" { "pending" } else { "built" });
+    Town { existing: edited(in_full(&town), note), ..town }.plan().assert_costs(REST);
+}
+
+#[test]
+fn a_status_that_was_rubbed_out_is_asked_about() {
+    let mut town = noted(street(TARIFFS), "status", [json!("built"), json!("")]);
+    assert!(town.fault().contains("`(empty)`"));
+    town.hints.built = vec!["built".into()];
+    town.plan().assert_costs(REST);
+    noted(street(TARIFFS), "status", [json!(null), json!(null)]).plan().assert_costs(0.0);
+}
+
+/// 0.4 wrote it from such files, with `--all-attributes`.
+#[test]
+fn the_roads_say_which_columns_of_an_older_plan_are_theirs() {
+    let roads = |head: &str, first: &str, second: &str| {
+        format!(
+            "wkt,highway{head}\n\"LINESTRING(9 48,9.004 48)\",road{first}\n\"LINESTRING(9.004 48,9.004 48.003)\",road{second}\n"
+        )
+    };
+    let plan: Value = serde_json::from_str(include_str!("flagged-0.4.geojson")).unwrap();
+    let mut town = Town {
+        roads: roads(",built,complete,resurfacing_status", ",yes,Y,planned", ",,Y,").into(),
+        sites: "id,lat,lon,source\nx,48,9,1\na,48.0002,9.002,0\nb,48.003,9.0043,0\n".into(),
+        existing: edited(plan.clone(), |_| {}),
+        ..street(TARIFFS)
+    };
+    town.plan().assert_costs(0.0);
+
+    let all = plan["features"].as_array().unwrap().iter().map(|own| &own["properties"]);
+    let drop = all.filter(|own| own["to"] == "b").map(|own| own["cost"].as_f64().unwrap()).sum::<f64>();
+    let note = |own: &mut Value| own["built"] = json!(own["to"] != "b");
+    Town { existing: edited(plan, note), ..town.clone() }.plan().assert_costs(drop + 150.0);
+
+    town.roads = roads("", "", "").into();
+    assert!(town.fault().contains("--column status=none"));
+    town.hints.columns = Renames::parse(&["status=none".to_owned()]).unwrap();
+    town.plan().assert_costs(0.0);
 }
 
 #[test]
@@ -127,18 +197,41 @@ fn a_built_drop_serves_a_wide_building_that_has_a_road_within_reach() {
 
 #[test]
 fn the_next_quarter_goes_on_from_half_of_an_exchanges_drop() {
-    let sites = [("x", [0.0, 200.0]), ("a", [5.0, 100.0]), ("b", [150.0, 0.0])];
+    let sites = [("x", [0.0, 200.0]), ("a", [5.0, 150.0]), ("b", [-5.0, 80.0]), ("c", [150.0, 0.0])];
     let town = Town {
         sites: layer(sites.map(|(id, at)| point(at, json!({"id": id, "source": id == "x"})))),
         rules: Rules { reach: Some(20.0), ..Rules::default() },
         ..street("class,price\ndrop,90\n*,50\n")
     };
-    let whole = Solved::in_detail(town.plan().file, Detail::new(false, None, Some("9000")).unwrap());
-    let first =
-        whole.map["features"].as_array().unwrap().iter().filter(|own| own["properties"]["phase"] == 1);
-    let rest = Town { existing: Some(layer(first.cloned())), ..town }.plan().cost;
-    let (paid, all) = (whole.billed("phase 1", "cost"), whole.cost);
-    known::fails("half-an-exchanges-drop-is-dug-twice", "dug twice", || {
-        assert!(paid + rest < all + 2.0, "dug twice: {paid} and {rest}, for {all}");
-    });
+    let cables = |plan: &Solved| {
+        let all = plan.map["features"].as_array().unwrap().iter();
+        Vec::from_iter(all.filter(|own| own["properties"]["status"] == "new").cloned())
+    };
+    let cost = |own: &Value| own["properties"]["cost"].as_f64().unwrap();
+    let whole = town.plan();
+    let all = cables(&whole);
+    assert_eq!(all.len(), 4);
+    // Whichever parts of it are built.
+    for set in 1..16 {
+        let built = Vec::from_iter((0..4).filter(|part| set >> part & 1 == 1).map(|part| all[part].clone()));
+        let rest = whole.cost - built.iter().map(cost).sum::<f64>();
+        let town = Town { existing: Some(layer(built)), ..town.clone() };
+        let next = town.plan();
+        assert!((next.cost - rest).abs() < 2.0, "parts {set:b}: {} for {rest}", next.cost);
+        let trunk =
+            if set >> all.iter().position(|own| own["properties"]["class"] != "drop").unwrap() & 1 == 0 {
+                130.0
+            } else {
+                0.0
+            };
+        assert!(
+            (next.what_if(json!({"tariff": ["*=51"]})).cost - next.cost - trunk).abs() < 1.0,
+            "parts {set:b}"
+        );
+        for more in cables(&next) {
+            let rest = rest - cost(&more);
+            let last = Town { more_existing: Some(layer([more])), ..town.clone() }.plan().cost;
+            assert!((last - rest).abs() < 3.0, "parts {set:b}, and one more: {last} for {rest}");
+        }
+    }
 }

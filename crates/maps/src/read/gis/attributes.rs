@@ -6,6 +6,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use std::borrow::Cow;
 
+/// Holds those of a feature's attributes that a table has no room for.
+pub(super) const OTHER_COLUMN: &str = "other_attributes";
+
 /// One line of JSON, which is how a million features can be held, and how an instance carries them.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Attributes(Box<RawValue>);

@@ -26,6 +26,7 @@ mod shapefile;
 mod shapes;
 mod sqlite_rows;
 mod system;
+pub(crate) mod unused_duct;
 mod wkt;
 pub mod write;
 mod xml;
@@ -39,8 +40,8 @@ pub use format::Format;
 pub(crate) use format::{is_shapefile, is_sheet};
 pub use geometry::{Geometry, Shape};
 pub(crate) use of_plan::{
-    OWN_TRENCH, PREMISES_BEYOND, RATE, ROAD_PREFIX, is_a_plans_column, is_borrowed, is_dropped, is_of_plan,
-    strip_plan,
+    OF_ROAD, OWN_TRENCH, PREMISES_BEYOND, RATE, ROAD_PREFIX, is_a_plans_column, is_borrowed, is_dropped,
+    is_of_plan, strip_plan,
 };
 pub(crate) use osm::{RAILS, WATERS, is_barrier};
 pub(crate) use purpose::Purpose;

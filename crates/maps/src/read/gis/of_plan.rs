@@ -1,6 +1,7 @@
 //! A plan's own features, when it is read again as roads, sites or existing cable.
 
 use super::attributes::Fields;
+use super::unused_duct;
 
 /// Marks existing cable that an earlier plan dug, so that no rent is due on it.
 pub const OWN_TRENCH: &str = "own_trench";
@@ -8,12 +9,14 @@ pub const OWN_TRENCH: &str = "own_trench";
 pub const PREMISES_BEYOND: &[&str] = &["premises_beyond", "premises_b"];
 /// The price of a metre.
 pub const RATE: &str = "rate";
-/// Goes before the name of a road's attribute, if a plan has a column of that name itself.
+/// Goes before the name of a road's attribute, if a plan has a column of that name itself, or its planner may add one.
 pub const ROAD_PREFIX: &str = "road_";
+/// Lists the columns that a cable has from its road or its duct.
+pub const OF_ROAD: &str = "of_road";
 
 const OF_ALL: &[&str] = &["kind", "class", "status", "metres", "cost", "served", "connected"];
 const OF_CABLES: &[&str] =
-    &["from", "to", "site", "exchange", "premises_beyond", RATE, "tariff_row", "phase"];
+    &["from", "to", "site", "exchange", "premises_beyond", RATE, "tariff_row", "phase", OF_ROAD];
 
 /// Of a cable.
 pub fn is_a_plans_column(name: &str) -> bool {
@@ -29,6 +32,7 @@ pub fn is_of_plan(fields: &Fields) -> bool {
             Some(true) if fields.text(&["metres"]).is_some() => &["class", "cost"],
             // Its planner has noted how far the works are.
             Some(false) => PREMISES_BEYOND,
+            _ if fields.text(&["metres"]).is_some() => PREMISES_BEYOND,
             _ => &["from_name"],
         },
         Some("site") => &["served"],
@@ -46,7 +50,7 @@ pub fn is_dropped(fields: &Fields) -> bool {
 /// Whether it may be a plan's copy of a cable that no plan dug.
 pub fn is_borrowed(fields: &Fields) -> bool {
     is_of_plan(fields)
-        && fields.text(&["status"]).is_some_and(|status| status != "new")
+        && fields.text(&["status"]).as_deref() != Some("new")
         && fields.flag(OWN_TRENCH) != Some(true)
 }
 
@@ -54,9 +58,10 @@ pub fn is_borrowed(fields: &Fields) -> bool {
 pub fn strip_plan(fields: &mut Fields) {
     if is_of_plan(fields) {
         fields.set(OWN_TRENCH, (fields.text(&["status"]).as_deref() == Some("new")).then_some(true));
+        unused_duct::take(fields);
         let is_cable = fields.text(&["kind"]).as_deref() == Some("cable");
         // Before 0.4 these could only be its road's or its site's.
-        let of_tree: &[_] = match ["premises_beyond", "premises"].map(|mark| fields.get(mark).is_some()) {
+        let of_tree: &[_] = match [PREMISES_BEYOND, &["premises"]].map(|mark| fields.text(mark).is_some()) {
             [true, _] => OF_CABLES,
             [_, true] => &["exchange", "route_metres", "cost_share", "served_at", "connection_cost", "phase"],
             _ => &[],
@@ -71,6 +76,8 @@ pub fn strip_plan(fields: &mut Fields) {
                 .any(|own| own.eq_ignore_ascii_case(name))
         };
         for (name, value) in fields.clone().iter().filter(|_| is_cable) {
+            // A Shapefile keeps ten letters.
+            let name = if name == "road_statu" { "road_status" } else { name };
             name.strip_prefix(ROAD_PREFIX)
                 .filter(|rest| is_ours(&rest.trim_start_matches(ROAD_PREFIX)))
                 .iter()

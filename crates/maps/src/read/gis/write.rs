@@ -1,6 +1,6 @@
 //! Layers as GeoPackage, GeoJSON and CSV.
 
-use super::attributes::{Fields, unquoted};
+use super::attributes::{Fields, OTHER_COLUMN, unquoted};
 use super::geometry::Shape;
 use super::geopackage::identifier;
 use super::sqlite_rows::Batch;
@@ -20,7 +20,6 @@ use std::io::{self, Write};
 
 /// OpenStreetMap has no end of keys, and SQLite has. Later ones share a column of JSON, as they do in GDAL.
 const MOST_COLUMNS: usize = 250;
-const OTHER_COLUMN: &str = "other_attributes";
 /// More would outgrow the pool that SQLite takes small blocks from without a lock.
 const ROWS_PER_INSERT: usize = 8;
 const ROWS_PER_PART: usize = 4096;

@@ -4,6 +4,7 @@
 pub mod level;
 mod overture;
 mod packed;
+pub mod progress;
 pub mod road_status;
 pub mod status;
 mod status_column;

@@ -2,21 +2,19 @@
 //!
 //! Cable whose status is not understood is not free: the file is refused, with what to give.
 
+use super::progress::{self, EMPTIED, NEW, is_planned_by_us, sayings, was_there};
 use super::status_column::{Column, FEW_VALUES, fits, in_an_unknown_language};
-use super::status_words::{Heading, Word, is_about_works, is_plainly_built, unbuilt_folder};
-use super::words::HIGHWAY;
+use super::status_words::{Heading, Word, is_plainly_built, unbuilt_folder};
 use crate::error::{first_few, quote, quote_all};
 use crate::hashing::{HashMap, HashSet};
-use crate::read::gis::{Fields, is_a_plans_column, is_asked, is_of_plan, is_same_word};
+use crate::read::gis::{Fields, PREMISES_BEYOND, is_asked, is_same_word};
 use crate::read::ledger::{Account, Heed};
 use crate::read::sheet::columns::REMARKS;
 use crate::read::sheet::renames::STATUS;
 use crate::read::table::Hints;
-use crate::read::word::is_blank;
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
 
-const NEW: &str = "new";
 /// The headings of a road's status, also as a Shapefile cuts them.
 pub(super) const USUAL: [&str; 6] =
     [STATUS, "lifecycle", "road_status", "road_statu", "lifecycle_status", "lifecycle_"];
@@ -60,41 +58,6 @@ pub struct Statuses<'a> {
     budget: &'a Budget<'a>,
 }
 
-/// A plan's sheet has no `kind`.
-fn is_planned_by_us(fields: &Fields) -> bool {
-    let has_our_status = fields.text(&[STATUS]).is_some_and(|own| ["new", "existing"].contains(&&*own));
-    is_of_plan(fields) || (has_our_status && fields.text(&["from_name", "premises_beyond"]).is_some())
-}
-
-/// What a planner has noted of the works, on a cable that a plan lays. What its road said of itself does not count.
-fn progress(fields: &Fields, hints: &Hints) -> Fields {
-    let is_named = |name: &str| {
-        let of_built = hints.built.iter().filter_map(|own| Some(own.split_once('=')?.0));
-        hints.columns.all(STATUS).chain(of_built).any(|own| is_same_word(own, name))
-    };
-    let is_noted = |(name, text): &Saying| match Heading::of(name) {
-        _ if name == STATUS => text != NEW,
-        _ if is_a_plans_column(name) => false,
-        _ if is_named(name) => true,
-        Heading::Flag { means_built: true, .. } | Heading::Status if is_about_works(name) => true,
-        Heading::Status => !USUAL.contains(&&**name) && Word::of(text) == Word::Absent,
-        _ => false,
-    };
-    sayings(fields).filter(is_noted).fold(Fields::default(), |all, (name, text)| all.with(&name, text))
-}
-
-/// Of a plan's cable.
-fn was_there(fields: &Fields) -> bool {
-    fields.text(&[STATUS]).as_deref() == Some("existing")
-}
-
-fn sayings(fields: &Fields) -> impl Iterator<Item = Saying> {
-    let all = fields
-        .iter()
-        .map(|(name, value)| (name.trim().to_lowercase(), Fields::plain(value).trim().to_owned()));
-    all.filter(|(name, text)| name != HIGHWAY && !is_blank(text))
-}
-
 /// Finds those that hold statuses.
 fn bind(columns: &mut IndexMap<String, Column>, named: Option<&String>, hints: &Hints) {
     for (name, column) in columns.iter_mut().filter(|(name, _)| named.is_none_or(|own| own == *name)) {
@@ -131,18 +94,21 @@ impl<'a> Statuses<'a> {
     ) -> Result<Self, ImportError> {
         let (mut columns, mut count) = (IndexMap::<String, Column>::new(), 0);
         let mut marked_folder = None;
-        let (mut has_finished, mut still_new) = (false, 0);
+        let (mut has_finished, mut has_status, mut still_new, mut emptied) = (false, false, 0, 0);
         let (mut of_plan, mut of_layer) = (HashSet::default(), HashSet::default());
         for (mut fields, mut folders) in cables {
-            let mut filled = &mut of_layer;
+            let (mut filled, mut heading) = (&mut of_layer, Heading::of as fn(&str) -> Heading);
             if is_planned_by_us(&fields) {
+                has_status |= fields.text(&[STATUS]).is_some();
+                emptied +=
+                    usize::from(fields.text(&[STATUS]).is_none() && fields.text(PREMISES_BEYOND).is_some());
                 still_new += usize::from(fields.text(&[STATUS]).as_deref() == Some(NEW));
-                let noted = progress(&fields, hints);
+                let noted = progress::notes(&fields, hints);
                 if was_there(&fields) || noted.iter().next().is_none() {
                     continue;
                 }
                 has_finished |= noted.text(&[STATUS]).is_some_and(|own| Word::of(&own) <= Word::Unknown);
-                (fields, folders, filled) = (noted, &[], &mut of_plan);
+                (fields, folders, filled, heading) = (noted, &[], &mut of_plan, progress::heading);
             }
             marked_folder =
                 marked_folder.or_else(|| folders.iter().find(|own| is_plainly_built(own)).cloned());
@@ -153,11 +119,8 @@ impl<'a> Statuses<'a> {
                     if columns.contains_key(&name) { 0 } else { 3 * BYTES_PER_VALUE + name.len() };
                 budget.spend(if is_new { BYTES_PER_VALUE + text.len() + of_column } else { 0 })?;
                 filled.insert(name.clone());
-                let new = |name: &String| Column {
-                    heading: Heading::of(name),
-                    values: IndexMap::new(),
-                    blank: None,
-                };
+                let new =
+                    |name: &String| Column { heading: heading(name), values: IndexMap::new(), blank: None };
                 columns
                     .entry(name)
                     .or_insert_with_key(new)
@@ -166,6 +129,13 @@ impl<'a> Statuses<'a> {
                     .or_insert((0, Word::Blank))
                     .0 += 1;
             }
+        }
+        // A plan gives each cable a status, so whoever rubbed out some meant something by it.
+        if has_status && emptied > 0 {
+            let new = Column { heading: Heading::Status, values: IndexMap::new(), blank: None };
+            columns.entry(STATUS.into()).or_insert(new).values.insert(EMPTIED.into(), (emptied, Word::Blank));
+            of_plan.insert(STATUS.into());
+            has_finished = true;
         }
         // Beside `built`, a plan's own `new` may mean that it is not.
         if let Some(column) = columns.get_mut(STATUS).filter(|_| has_finished && still_new > 0) {
@@ -274,11 +244,11 @@ impl<'a> Statuses<'a> {
         self.budget.go_on()?;
         let status = match is_planned_by_us(fields) {
             true if self.of_plan.is_empty() || was_there(fields) => Ok(Status::Built),
-            true => self.stated(
-                &progress(fields, self.hints).with(STATUS, fields.text(&[STATUS])),
-                &[],
-                &self.of_plan,
-            ),
+            true => {
+                let is_emptied = self.columns.get(STATUS).is_some_and(|own| own.values.contains_key(EMPTIED));
+                let status = fields.text(&[STATUS]).or(is_emptied.then(|| EMPTIED.into()));
+                self.stated(&progress::notes(fields, self.hints).with(STATUS, status), &[], &self.of_plan)
+            }
             false => self.stated(fields, folders, &self.of_layer),
         };
         status.or_else(|Doubt(fault, saying)| match saying.filter(|_| self.is_lenient) {

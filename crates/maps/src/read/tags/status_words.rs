@@ -34,8 +34,6 @@ const BUILT: &str = "operating inactive active inuse live complete completed rea
 const OF_USE: &str = "lit dark spare leased rented owned ok";
 /// Further columns of yes and no.
 const BUILT_FLAGS: &str = "active complete completed";
-/// How a heading begins under which a planner notes the works. An `active` or an `existing` is rather a road's.
-const OF_WORKS: &str = "built asbuilt build install const complet gebaut cable duct";
 /// The longest status has so many.
 const MOST_WORDS: usize = 3;
 
@@ -79,11 +77,6 @@ fn letters(text: &str) -> String {
 
 pub fn is_plainly_built(text: &str) -> bool {
     has(PLAINLY_BUILT, &letters(text))
-}
-
-pub fn is_about_works(heading: &str) -> bool {
-    let word = bare(heading);
-    OF_WORKS.split(' ').any(|own| word.strip_prefix("is").unwrap_or(&word).starts_with(own))
 }
 
 pub fn is_of_use(text: &str) -> bool {

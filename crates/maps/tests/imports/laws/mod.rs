@@ -1,5 +1,6 @@
 //! The solver's proof covers an instance. These laws cover the way from a question to one, and from its tree to a figure.
 
+mod built;
 mod changes;
 mod drops;
 mod figures;

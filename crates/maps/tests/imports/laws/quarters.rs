@@ -259,7 +259,19 @@ fn rented_duct_that_a_plan_only_taps_is_not_billed_and_keeps_its_rent() {
     let with_the_layer = Town { existing, ..next.clone() }.plan();
     assert_eq!(with_the_layer.billed("existing", "rate"), 2.0);
     let layers = ["cables", "sites"].map(|kind| Some(layer_of(&first, kind)));
-    for [existing, more_existing] in [[Some(first.geojson), None], [Some(first.geopackage), None], layers] {
+    let copy = |kept: fn(&str) -> bool| {
+        let mut sites = first.map["features"].as_array().unwrap().clone();
+        for own in sites.iter_mut().map(|own| own["properties"].as_object_mut().unwrap()) {
+            assert!(own.values().all(|cell| cell.to_string().len() <= 254), "too long for a Shapefile");
+            own.retain(|name, _| kept(name));
+        }
+        Some(layer(sites))
+    };
+    assert!(Town { existing: copy(|name| name != "tapped_2"), ..next.clone() }.fault().contains("tapped_1"));
+    let copy = [copy(|_| true), None];
+    for [existing, more_existing] in
+        [[Some(first.geojson), None], [Some(first.geopackage), None], layers, copy]
+    {
         Town { existing, more_existing, ..next.clone() }.plan().assert_costs(with_the_layer.cost);
     }
 }

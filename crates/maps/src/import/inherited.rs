@@ -1,0 +1,125 @@
+//! Up to 0.4 a plan did not say which of its columns were its roads'. Those are found by what the roads under its cables say.
+//!
+//! So is whether a road's column that the user names has been written over.
+
+use crate::earth::{self, Plane};
+use crate::hashing::{HashMap, HashSet};
+use crate::join::{Crowded, Index, TOUCH_METRES};
+use crate::price::row::{DROP, LINK};
+use crate::read::gis::{Feature, Fields, Geometry, OF_ROAD, ROAD_PREFIX, is_of_plan};
+use crate::read::sheet::renames::STATUS;
+use crate::read::table::{Hints, yes_or_no};
+use crate::read::tags::progress::{self, is_heading_of, is_named};
+use crate::read::word::is_blank;
+use crate::roads::ways::Ways;
+use std::collections::BTreeSet;
+
+/// Makes each of a file's cables list its road's columns. Returns those that may be a planner's, or an earlier survey's.
+pub fn settle(
+    cables: &mut [(Geometry, Feature)],
+    roads: &Ways,
+    hints: &Hints,
+) -> Result<HashSet<String>, Crowded> {
+    let (mut open, mut on_roads, mut on_drops) = (BTreeSet::new(), Vec::new(), HashSet::default());
+    for (number, (_, cable)) in cables.iter().enumerate() {
+        let fields = cable.attributes.fields();
+        if !is_of_plan(&fields) || progress::was_there(&fields) || fields.text(&["metres"]).is_none() {
+            continue;
+        }
+        let (names, listed) = (progress::others(&fields, hints).map(|own| own.0), progress::listed(&fields));
+        match (listed, fields.text(&["class"]).as_deref()) {
+            (None, Some(DROP)) => on_drops.extend(names),
+            (None, Some(LINK)) => {
+                open.extend(names);
+                on_roads.push((number, false));
+            }
+            (listed, _) => {
+                let is_open = |name: &String| match &listed {
+                    Some(listed) => {
+                        is_named(name, hints) && listed.iter().any(|own| is_heading_of(name, own))
+                    }
+                    None => true,
+                };
+                open.extend(names.filter(is_open));
+                on_roads.push((number, true));
+            }
+        }
+    }
+    if open.is_empty() {
+        return Ok(HashSet::default());
+    }
+    let under = ways_under(on_roads.iter().map(|own| &cables[own.0].0), roads)?;
+    let mut others = Vec::from_iter(open.iter().filter(|&name| on_drops.contains(name)).cloned());
+    open.retain(|name| !on_drops.contains(name));
+    let mut is_known = HashMap::<String, bool>::default();
+    for (&(number, is_on_road), ways) in on_roads.iter().zip(under) {
+        let fields = cables[number].1.attributes.fields();
+        let ways = Vec::from_iter(ways.into_iter().map(|way| roads.ways[way].attributes.fields()));
+        let differing = open.extract_if(.., |name| match fields.text(&[name]) {
+            None if !is_on_road || ways.is_empty() => false,
+            // The roads have been drawn anew.
+            Some(_) if ways.is_empty() => !*is_known.entry(name.clone()).or_insert_with(|| {
+                roads.ways.iter().any(|way| values(&way.attributes.fields(), name).next().is_some())
+            }),
+            own => !ways.iter().any(|road| agrees(own.as_deref().unwrap_or_default(), road, name)),
+        });
+        others.extend(differing);
+    }
+    let mut doubtful = HashSet::from_iter(others.iter().cloned());
+    doubtful.retain(|name| !on_drops.contains(name) && !is_named(name, hints));
+    if hints.columns.choice(STATUS, |_| false) == Some(None) {
+        open.extend(doubtful.drain());
+    }
+    for (number, _) in on_roads {
+        let fields = cables[number].1.attributes.fields();
+        let mut names = progress::listed(&fields).unwrap_or_else(|| Vec::from_iter(open.iter().cloned()));
+        names.retain(|own| !others.iter().any(|name| !open.contains(name) && is_heading_of(name, own)));
+        cables[number].1.attributes =
+            fields.with(OF_ROAD, progress::list(names.iter().map(|own| &**own))).into();
+    }
+    Ok(doubtful)
+}
+
+/// For each cable, those at the middle of its longest segment.
+fn ways_under<'a>(
+    cables: impl Iterator<Item = &'a Geometry>,
+    roads: &Ways,
+) -> Result<Vec<Vec<usize>>, Crowded> {
+    let middle = |cable: &Geometry| {
+        let legs = cable.parts.iter().flat_map(|part| part.windows(2).map(|leg| [leg[0], leg[1]]));
+        let longest = legs.max_by(|one, other| earth::length(one).total_cmp(&earth::length(other)));
+        longest.map_or(cable.parts[0][0], |leg| earth::between(leg, 0.5))
+    };
+    let middles = Vec::from_iter(cables.map(middle));
+    let index = Index::new(middles.iter().map(|&at| [at; 2]).zip(0usize..)).for_wide_searches();
+    let mut under = vec![Vec::new(); middles.len()];
+    for (line, &way) in roads.lines.iter().zip(&roads.way_of_line) {
+        for leg in line.positions.windows(2).map(|leg| [leg[0], leg[1]]) {
+            for cable in index.along(leg, TOUCH_METRES)? {
+                under[cable].extend((Plane::at(middles[cable]).foot(leg).1 <= TOUCH_METRES).then_some(way));
+            }
+        }
+    }
+    Ok(under)
+}
+
+/// Of those of a road's attributes that a plan would have under this heading.
+fn values(road: &Fields, heading: &str) -> impl Iterator<Item = String> {
+    let is_it = move |name: &str| {
+        is_heading_of(heading, name) || is_heading_of(heading, &format!("{ROAD_PREFIX}{name}"))
+    };
+    road.iter().filter(move |own| is_it(own.0)).map(|own| Fields::plain(own.1))
+}
+
+/// A cable lists the values of all its roads, and each format has its own way to write a yes.
+fn agrees(own: &str, road: &Fields, heading: &str) -> bool {
+    let is_listed = |item: &str| {
+        own.split(';').map(str::trim).any(|own| {
+            own == item
+                || (is_blank(own) && is_blank(item))
+                || yes_or_no(own).is_some_and(|flag| yes_or_no(item) == Some(flag))
+        })
+    };
+    let mut all = values(road, heading).peekable();
+    (all.peek().is_none() && is_listed("")) || all.any(|text| text.split(';').map(str::trim).all(is_listed))
+}
