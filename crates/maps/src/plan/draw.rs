@@ -56,8 +56,8 @@ impl Atlas {
             self.as_built(found).into_iter().partition(|laid| self.forgone.contains(&laid.edge));
         let unpaying = self.instance.forgone(edges).into_iter().map(|(site, _)| site);
         let forgone = unlaid.iter().map(|laid| laid.ends[0]).chain(unpaying).collect();
-        let laid = self.rerouted(laid, &self.stops(&|vertex| status(vertex, Some(&forgone))), &forgone);
-        (self.with_its_spot(laid), forgone)
+        let stops = self.stops(&|vertex| status(vertex, Some(&forgone)));
+        (self.with_its_spot(self.rerouted(laid, &stops, &forgone), &stops), forgone)
     }
 
     /// The edges of the file that an answer's plan is drawn from, counted from 0.

@@ -4,7 +4,7 @@
 
 use super::atlas::{Atlas, Laid};
 use super::columns::CABLE_COLUMNS;
-use super::feed::Incidence;
+use super::feed::{Feed, Incidence, Stop};
 use super::rows::Status;
 use crate::earth;
 use crate::hashing::HashSet;
@@ -15,9 +15,32 @@ use indexmap::IndexMap;
 use steiner::format::Amount;
 
 impl Atlas {
-    pub(super) fn with_its_spot(&self, mut laid: Vec<Laid>) -> Vec<Laid> {
+    pub(super) fn with_its_spot(&self, laid: Vec<Laid>, stops: &[Stop]) -> Vec<Laid> {
+        let mut laid = self.without_idle_ends(laid, stops);
         laid.extend(self.way_to_a_road(&laid, |edge| self.instance.graph().edges()[edge - 1].cost == 0));
         laid
+    }
+
+    /// The solver may take free cable that leads to no site. That is not shown, so it must not pass for the plan's cable.
+    fn without_idle_ends(&self, laid: Vec<Laid>, stops: &[Stop]) -> Vec<Laid> {
+        if !self.is_of_roads() || laid.iter().any(|own| own.cost != Amount::default()) {
+            return laid;
+        }
+        let nodes = Feed::new(self, &laid, stops).nodes;
+        let (mut is_beyond, mut is_idle) = (vec![false; nodes.len()], vec![false; laid.len()]);
+        for (number, node) in nodes.iter().enumerate() {
+            let Some((parent, edge)) = node.parent else { continue };
+            is_beyond[number] = is_beyond[parent] || self.is_drawn(&laid[edge]);
+            is_idle[edge] = is_beyond[number];
+            if is_beyond[number] && node.sites > 0 {
+                return laid;
+            }
+        }
+        laid.into_iter().zip(is_idle).filter(|own| !own.1).map(|own| own.0).collect()
+    }
+
+    fn is_drawn(&self, own: &Laid) -> bool {
+        self.is_cable(own.edge) && earth::length(&self.polyline(own.edge, own.ends)) > 0.0
     }
 
     /// As GeoJSON. `None` unless the plan shows no cable, and is served from some.
@@ -31,9 +54,7 @@ impl Atlas {
 
     /// Empty if any of the `laid` edges is drawn.
     fn way_to_a_road(&self, laid: &[Laid], may_take: impl Fn(&usize) -> bool) -> Vec<Laid> {
-        let is_drawn =
-            |own: &Laid| self.is_cable(own.edge) && earth::length(&self.polyline(own.edge, own.ends)) > 0.0;
-        if !self.is_of_roads() || laid.is_empty() || laid.iter().any(is_drawn) {
+        if !self.is_of_roads() || laid.is_empty() || laid.iter().any(|own| self.is_drawn(own)) {
             return Vec::new();
         }
         let of = |roles: &'static [Role]| {

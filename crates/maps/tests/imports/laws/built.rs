@@ -1,6 +1,6 @@
 //! Whatever part of a plan is built, and however that is written down, the next quarter costs no more than the rest.
 
-use super::village::{number, villages};
+use super::village::{number, village, villages};
 use crate::town::{Solved, Town, layer};
 use gridwise_maps::plan::Detail;
 use rand::seq::IndexedRandom;
@@ -46,7 +46,8 @@ fn is_new(feature: &Value) -> bool {
 
 #[test]
 fn a_plan_that_is_built_in_any_form_leaves_nothing_to_pay_again() {
-    for (seed, town, _) in villages(60) {
+    // The last serves one site, by a built drop that its tree has as a dead end.
+    for (seed, town) in villages(60).map(|own| (own.0, own.1)).chain([(898, village(898))]) {
         let dice = &mut Pcg64Mcg::seed_from_u64(seed);
         let town = flagged(town, dice);
         let plan = in_any_detail(&town, dice);

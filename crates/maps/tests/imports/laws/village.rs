@@ -14,7 +14,7 @@ const TARIFFS: [&str; 4] = [
     "class,kind,price\npremise,,55.5\nexisting,duct,2\nexisting,,0\ndrop,,20\n*,,10",
 ];
 
-fn village(seed: u64) -> Town {
+pub fn village(seed: u64) -> Town {
     let dice = &mut Pcg64Mcg::seed_from_u64(seed);
     let corners: Vec<Metres> = (0..9)
         .map(|at| [at % 3, at / 3].map(|blocks| f64::from(130 * blocks + dice.random_range(-25..25))))
