@@ -1,11 +1,12 @@
-# An unknown mark under `source` may still pass for an origin
+# An unknown mark that is typed among known origins passes for one
 
-Class 1. Open. Found by the outside test of the readers' fixes.
+Class 1. Cannot be fixed. Found by the outside test of the readers' fixes.
 
-**Seen.** The plan has no exchange with `OLT` and blanks in a file that has `osm_id`, or with `POP`, `home` and `shop`. `import` and the answer say that there is none.
+**Seen.** The plan has no exchange with `keskus` on one building, where others have `Bing` under `source`. `import` and the answer say that there is none.
 
-**Cause.** But for their words, these are the same as `Bing` and blanks in an export of OpenStreetMap, and as three origins.
+**Cause.** The column shows that it holds origins, and the word is no known one for an exchange. [Any other column of marks is now refused](a-mark-passed-for-an-origin.md).
 
-**Fix.** None yet. [The column's shape](an-unknown-mark-loses-an-exchange.md) cannot tell them apart, and to refuse them refuses those ordinary files too.
+**Why it cannot be.** Real origins are free text, with a long tail. Aachen's buildings have `inhabitant`, `measure` and `image` on one building each, beside `survey` and `Bing`, and Leipzig's have `OSB`.
+Such a file differs from this one only in what a word means. To refuse every rare word that is not listed would refuse most real exports of OpenStreetMap.
 
-**Test.** `a_mark_that_looks_like_an_origin_loses_no_exchange` in `crates/maps/tests/imports/spellings.rs`, an expected failure.
+**Test.** `an_unknown_mark_among_known_origins_loses_no_exchange` in `crates/maps/tests/imports/spellings.rs`, an expected failure.

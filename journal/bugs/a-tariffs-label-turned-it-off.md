@@ -10,4 +10,4 @@ Class 1. Fixed. Found by the outside test of clients and connectors.
 
 **Test.** `a_tariffs_label_is_no_condition_though_roads_have_such_a_tag` in `crates/maps/tests/imports/pasted.rs`.
 
-**Cost.** A class's only row is refused if it is for a street that this map lacks, until the class has a plain row too.
+**Cost.** A class's only row was refused if it is for a street that this map lacks. [That is mended](a-tariff-for-a-street-elsewhere-was-refused.md).

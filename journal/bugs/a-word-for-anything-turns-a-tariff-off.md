@@ -1,11 +1,12 @@
-# A tariff's `any` or `all` turns its row off
+# A tariff's word for "any" in an unlisted language turns its row off
 
-Class 1. Open. Found by the outside test of the readers' fixes.
+Class 1. Cannot be fixed. Found by the outside test of the readers' fixes.
 
-**Seen.** `track,any,never` under `class,surface,price` forbids no track. `import` and the answer say that a tariff prices nothing.
+**Seen.** `track,yoyote,2` beside `*,*,9` prices no track. `import` and the answer say that a tariff prices nothing.
 
-**Cause.** The word is taken for a value. But for that word, the row is the same as `track,paved,never` on a map with no paved track.
+**Cause.** The word is taken for a value. [It is not](a-tariffs-any-turned-its-row-off.md) if it is listed, or fills a whole row, or [stands in a row for drops](na-in-a-tariff-has-two-readings.md).
 
-**Fix.** None yet. It is [refused only if a row for drops has it too](na-in-a-tariff-has-two-readings.md). To refuse every row that prices nothing would refuse a sheet that serves many maps, and a list of such words would cover only its languages.
+**Why it cannot be.** But for that word, the sheet is the same as one with `track,sett,2` on a map with no such track, which must be read, since one sheet serves many maps.
+No list of surfaces would tell them apart under a heading such as `zone`. So both are read, or both are refused.
 
-**Test.** `a_word_for_anything_turns_no_row_off` in `crates/maps/tests/imports/blanks.rs`, an expected failure.
+**Test.** `an_unknown_word_for_anything_turns_no_row_off` in `crates/maps/tests/imports/blanks.rs`, an expected failure.

@@ -8,7 +8,7 @@ Class 1. Fixed. Found by the outside test of clients.
 
 **Fix.** The column's shape decides where its words do not (`read/exchanges.rs`). Two words, or words on a few sites and blanks on the rest, may be marks, and are refused unless the file's publisher defines the column.
 `--column source=none` settles that. A column that the user names holds marks. `sim` is a yes only beside a no.
-Among three or more words, and in an export of OpenStreetMap, [the bug is still open](a-mark-passes-for-an-origin.md).
+Three or more words, and exports of OpenStreetMap, [were mended later](a-mark-passed-for-an-origin.md).
 
 **Test.** `an_unknown_mark_loses_no_exchange` and `an_origin_marks_no_exchange` in `crates/maps/tests/imports/spellings.rs`.
 

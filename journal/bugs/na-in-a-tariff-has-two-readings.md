@@ -7,7 +7,7 @@ Class 1. Fixed. Found by the outside test of the clients' fixes.
 **Cause.** The sheet alone does not always say which is meant, and the reader guessed.
 
 **Fix.** Where it does not, both readings are kept (`price/blanks.rs`). Each road, cable and kind of drop is priced both ways, and the import is refused if any price differs.
-A word is a value where the sheet has the same row without it, so there is a way to say either. Any word that a row for drops asks for is in doubt too, since drops have no attributes. That finds `any` there with no list, [but not elsewhere](a-word-for-anything-turns-a-tariff-off.md).
+A word is a value where the sheet has the same row without it, so there is a way to say either. Any word that a row for drops asks for is in doubt too, since drops have no attributes. That finds `any` there with no list, and [other rows were mended later](a-tariffs-any-turned-its-row-off.md).
 
 To ask only the roads fails both ways: R writes `NA` in their blanks too, and a town outside the region has none.
 

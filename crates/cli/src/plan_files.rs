@@ -120,6 +120,9 @@ impl PlanFiles {
             self.warn_of_idle_detail();
             return Ok(None);
         }
+        if let Loaded::Steiner(instance) = loaded {
+            detail.check(instance)?;
+        }
         let atlas = loaded.atlas(file)?.in_detail(detail);
         self.prepare(&atlas).map(|()| Some(atlas))
     }

@@ -135,6 +135,9 @@ impl<'a> Curve<'a> {
                 "a curve has 2 to {MOST_POINTS} points, and {MOST_TARGETS} targets at most"
             )));
         }
+        if let Some(Target::Budget(_, doubt)) = targets.last() {
+            doubt.settle(&instance)?;
+        }
         let mut atlas = None;
         let draft = rayon::in_place_scope(|scope| {
             scope.spawn(|_| atlas = Some(Atlas::new(file, instance.clone())));

@@ -43,7 +43,7 @@ impl Curve<'_> {
                 let count = exact(share) * exact(self.premises) / exact(100);
                 Goal::Premises(count.with_scale_round(0, RoundingMode::Ceiling).to_u64().unwrap_or(0))
             }
-            Target::Budget(most) => {
+            Target::Budget(most, _) => {
                 let units = exact(most) * exact(format!("1e{}", self.instance.scale().places));
                 Goal::Cost(units.with_scale_round(0, RoundingMode::Floor).to_f64().unwrap_or(f64::MAX))
             }
@@ -55,7 +55,7 @@ impl Curve<'_> {
         let goal = self.goal(target);
         let is_above = |tree: &Skeleton| match target {
             Target::Coverage(_) => matches!(goal, Goal::Premises(count) if tree.premises >= count),
-            Target::Budget(most) => tree.spend > *most,
+            Target::Budget(most, _) => tree.spend > *most,
         };
         let (above, below): (Vec<_>, Vec<_>) = trees.into_iter().partition(|(_, tree)| is_above(tree));
         let mut joints = 0;
@@ -122,7 +122,7 @@ impl Curve<'_> {
     pub(super) fn is_settled(&self, target: &Target) -> bool {
         let Some(choice) = self.choose(target, frontier(&self.trials)) else { return true };
         let ratio = match (target, self.goal(target)) {
-            (Target::Budget(most), _) => {
+            (Target::Budget(most, _), _) => {
                 self.most_premises(most).map(|most| choice.premises as f64 / most as f64)
             }
             (_, Goal::Premises(count)) => {
@@ -150,7 +150,7 @@ impl Curve<'_> {
         let (totals, aim) = (plan.as_ref().map(Plan::totals), target.words());
         let (mut least, mut most) = (None, None);
         match (target, self.goal(target)) {
-            (Target::Budget(amount), _) => most = self.most_premises(amount),
+            (Target::Budget(amount, _), _) => most = self.most_premises(amount),
             (_, Goal::Premises(count)) => {
                 least = self.least_spend(count).and_then(|own| Amount::parse(&own.to_plain_string()))
             }

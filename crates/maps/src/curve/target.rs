@@ -2,14 +2,14 @@
 
 use crate::ImportError;
 use crate::error::quote;
-use crate::plan::amounts;
+use crate::plan::typed::{Doubt, amounts};
 use steiner::format::Amount;
 
 #[derive(Clone, PartialEq)]
 pub enum Target {
     /// In per cent of the premises.
     Coverage(Amount),
-    Budget(Amount),
+    Budget(Amount, Doubt),
 }
 
 fn may_have_a_decimal_comma(list: &str) -> bool {
@@ -34,8 +34,8 @@ impl Target {
                 || ImportError(format!("a coverage is a share, such as 90% or 0.9, not {}", quote(text)));
             share.filter(|share| *share <= hundred).map(Self::Coverage).ok_or_else(fault)
         };
-        let budgets =
-            budgets.map(amounts).transpose()?.into_iter().flatten().map(|most| Ok(Self::Budget(most)));
+        let (budgets, doubt) = budgets.map(amounts).transpose()?.unwrap_or_default();
+        let budgets = budgets.into_iter().map(|most| Ok(Self::Budget(most, doubt.clone())));
         coverages
             .into_iter()
             .flat_map(|list| list.split(','))
@@ -47,14 +47,14 @@ impl Target {
 
     /// Fit for a file's name.
     pub fn label(&self) -> String {
-        let (Self::Coverage(amount) | Self::Budget(amount)) = self;
+        let (Self::Coverage(amount) | Self::Budget(amount, _)) = self;
         amount.to_string()
     }
 
     pub(super) fn words(&self) -> String {
         match self {
             Self::Coverage(share) => format!("{share}% coverage"),
-            Self::Budget(amount) => format!("a budget of {amount}"),
+            Self::Budget(amount, _) => format!("a budget of {amount}"),
         }
     }
 }

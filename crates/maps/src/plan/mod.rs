@@ -28,13 +28,13 @@ mod spot;
 mod start;
 mod tree;
 pub(crate) mod twins;
+pub(crate) mod typed;
 
 pub use atlas::Atlas;
 pub use bill::Bill;
 pub use compare::Comparison;
 pub(crate) use cover::{Cover, Part};
 pub use detail::Detail;
-pub(crate) use detail::amounts;
 pub use drawing::Drawing;
 pub use figures::{Difference, Figures};
 pub use layers::Plan;

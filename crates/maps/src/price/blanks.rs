@@ -1,18 +1,26 @@
-//! Words such as `NA` in a sheet of tariffs. As a blank one matches anything, and as a value only the roads that have it.
+//! Words such as `NA` or `any` in a sheet of tariffs. As a blank one matches anything, and as a value only the roads that have it.
 //!
 //! Where the sheet does not show which is meant, every line is priced both ways, and the import fails if the two differ.
 
 use super::barriers::Barrier;
 use super::doubts::OF_ROADS;
 use super::fees::Fees;
-use super::row::{DROP, EXISTING, Kinds, Tariff, is_class, is_implied, says};
+use super::row::{CROSSES, DROP, EXISTING, Kinds, Tariff, is_class, is_implied, says};
 use super::tariffs::{Doubt, OtherReading, Tariffs};
 use crate::error::quote;
 use crate::hashing::HashSet;
 use crate::read::ledger::Account;
 use crate::read::table::yes_or_no;
-use crate::read::word::{is_bare, is_blank};
+use crate::read::word::{is_among, is_bare, is_blank};
 use std::collections::BTreeSet;
+
+/// As people write `*`.
+const ANYTHING: &str = "any all anything everything whatever alle alles beliebig egal jede tous tout toutes todos todas todo \
+    cualquier cualquiera qualquer tutti tutte qualsiasi alla kaikki wszystkie dowolna dowolny všechny vše minden toate tümü \
+    hepsi все любой любое";
+/// And the same, beside rows that say more. Roads do have these.
+const THE_REST: &str = "other others default else rest otherwise sonstige andere übrige autre autres otro otros outros altro \
+    altri overige övriga muu muut inne ostatní";
 
 /// A heading, and a word under it.
 type Cell = (String, String);
@@ -28,6 +36,47 @@ fn looks_blank(word: &str) -> bool {
     is_blank(word) && word != "none" && !is_bare(word, "nat")
 }
 
+pub fn may_be_any(word: &str) -> bool {
+    is_among(ANYTHING, word) || is_among(THE_REST, word)
+}
+
+/// Whether it is a word for anything, under a heading whose values are well known and have no such word.
+fn is_anything((name, word): &Cell) -> bool {
+    let is_closed =
+        is_implied(name) || (OF_ROADS.contains(&&**name) && !["access", "toll"].contains(&&**name));
+    is_closed && is_among(ANYTHING, word)
+}
+
+/// In whatever language, a sheet with no `*` has a row for all the rest, which has one word in every column.
+fn words_of_the_last_resort(rows: &[Tariff], usual: &Usual) -> HashSet<String> {
+    let word = |row: &Tariff| {
+        let [(_, word), _, ..] = &row.conditions[..] else { return None };
+        let is_it = |cell: &Cell| cell.1 == *word && !usual.with_any.contains(&*cell.0);
+        // Overture has that for a class and for a surface.
+        let is_word = word.chars().all(char::is_alphabetic) && yes_or_no(word).is_none() && word != "unknown";
+        (is_word && row.conditions.iter().all(is_it)).then(|| word.to_lowercase())
+    };
+    rows.iter().filter_map(word).collect()
+}
+
+/// Where the sheet has the same row without it, the word is a value. But to cross anything is then to cross something.
+fn drop_words_for_anything(rows: &mut [Tariff], account: Account) {
+    let keys = BTreeSet::from_iter(rows.iter().map(Tariff::key));
+    for row in rows {
+        let (cells, conditions): (Vec<_>, _) = row.conditions.iter().cloned().partition(is_anything);
+        let rest = Tariff { conditions, ..*row };
+        if keys.contains(&rest.key()) {
+            let crossings = row.conditions.iter_mut().filter(|cell| cell.0 == CROSSES && is_anything(cell));
+            crossings.for_each(|cell| cell.1 = "yes".into());
+            continue;
+        }
+        for (name, word) in cells {
+            account.say(format!("{} under {} matches anything", quote(&word), quote(&name)));
+        }
+        *row = rest;
+    }
+}
+
 /// The cells that ask something of a drop or a fee, which have no attributes.
 fn idle_cells(rows: &[Tariff], kinds: Kinds) -> HashSet<Cell> {
     let is_kind = |cell: &Cell| says(cell, DROP, kinds) || kinds == Some(&cell.0);
@@ -38,6 +87,7 @@ fn idle_cells(rows: &[Tariff], kinds: Kinds) -> HashSet<Cell> {
 
 /// Takes out the words that can only be blanks.
 pub fn drop_sure_ones(rows: &mut [Tariff], kinds: Kinds, usual: &Usual, account: Account) {
+    drop_words_for_anything(rows, account);
     let (cells, idle) = (|| rows.iter().flat_map(|row| &row.conditions), idle_cells(rows, kinds));
     // No class is called so.
     let shown: HashSet<_> =
@@ -69,7 +119,9 @@ impl Tariffs {
     /// A word is a value where the sheet has the same row without it.
     pub(super) fn other_reading(&self, usual: &Usual) -> Option<Box<OtherReading>> {
         let idle = idle_cells(&self.rows, self.kinds.as_deref());
-        let is_doubtful = |cell: &Cell| looks_blank(&cell.1) || idle.contains(cell);
+        let last_resort = words_of_the_last_resort(&self.rows, usual);
+        let may_be_any = |word: &str| may_be_any(word) || last_resort.contains(&word.to_lowercase());
+        let is_doubtful = |cell: &Cell| looks_blank(&cell.1) || idle.contains(cell) || may_be_any(&cell.1);
         self.rows.iter().flat_map(|row| &row.conditions).any(is_doubtful).then_some(())?;
         let keys = BTreeSet::from_iter(self.rows.iter().map(Tariff::key));
         let (mut tariffs, mut doubts) = (self.clone(), Vec::new());
@@ -79,7 +131,7 @@ impl Tariffs {
             if !keys.contains(&rest.key()) {
                 doubts.extend(cells.into_iter().map(|cell| Doubt {
                     row: row.row,
-                    is_beside_empty: usual.with_empty.contains(&*cell.0),
+                    is_value_if_met: usual.with_empty.contains(&*cell.0) || may_be_any(&cell.1),
                     cell,
                 }));
                 *row = rest;
@@ -100,7 +152,7 @@ impl Tariffs {
         let tally = trial.tally.read();
         let met: HashSet<_> = tally.priced.iter().flat_map(|&place| &self.rows[place].conditions).collect();
         let is_open = |own: &&Doubt| {
-            tally.disputed.contains(&own.row) && !(own.is_beside_empty && met.contains(&own.cell))
+            tally.disputed.contains(&own.row) && !(own.is_value_if_met && met.contains(&own.cell))
         };
         match other.doubts.iter().filter(is_open).min_by_key(|own| own.row) {
             Some(Doubt { row, cell: (name, word), .. }) => Err(format!(

@@ -1,10 +1,12 @@
 //! Rows of tariffs that do not do what they say.
 
 use super::barriers::{self, Barrier};
+use super::labels::LABELS;
 use super::row::{DROP, EXISTING, Key, Line, Tariff, is_class, is_implied, says};
 use super::tariffs::Tariffs;
 use crate::error::quote;
 use crate::hashing::HashSet;
+use crate::read::gis::Fields;
 use crate::read::report::{Kind, Report};
 use crate::read::table::yes_or_no;
 use crate::read::word::uncommented;
@@ -29,14 +31,15 @@ pub(super) const OF_ROADS: &[&str] = &[
     "width",
 ];
 
-/// Roads have tags of these names, and rate cards have such columns of their own.
-const LABELS: &[&str] = &["code", "id", "name", "ref", "source", "type"];
-
 impl Tariffs {
     /// Once all roads and cables have their prices. One sheet often serves many maps, so a row that is for nothing here
     /// is only a finding. A column or a barrier that is nowhere may be misspelt, and is also returned as a warning.
     pub fn report_unused(&self, all: &[Barrier], report: &mut Report) -> Result<Vec<String>, String> {
         let (tally, kinds) = (self.tally.read().clone(), self.kinds.as_deref());
+        let is_here = |class: &str| Fields::items(class).into_iter().any(|own| tally.classes.contains(own));
+        if let Some((_, fault)) = self.titles.iter().find(|own| is_here(&own.0)) {
+            return Err(fault.clone());
+        }
         let mut barriers: HashSet<_> = all.iter().map(|(kind, _)| &**kind).collect();
         let (mut columns, mut warnings) = (BTreeSet::new(), Vec::new());
         if let Some(kind) = self.dearest_kind().filter(|_| barriers.contains(barriers::UNKNOWN)) {
@@ -100,9 +103,10 @@ impl Tariffs {
     fn refuse_remarks(&self, absent: &BTreeSet<&str>, lack: &str) -> Result<(), String> {
         let (tally, kinds) = (self.tally.read().clone(), self.kinds.as_deref());
         let is_kind = |own: &(String, String)| says(own, DROP, kinds) || says(own, EXISTING, kinds);
-        let is_doubtful = |own: &(String, String)| {
-            absent.contains(&*own.0) && !OF_ROADS.contains(&&*own.0) && !is_kind(own)
-        };
+        let is_condition =
+            |name: &str| OF_ROADS.contains(&name) || (LABELS.contains(&name) && self.picks_roads_by(name));
+        let absent = BTreeSet::from_iter(absent.iter().copied().filter(|name| !is_condition(name)));
+        let is_doubtful = |own: &(String, String)| absent.contains(&*own.0) && !is_kind(own);
         let mut alike = BTreeMap::<Key, Vec<&Tariff>>::new();
         for row in &self.rows {
             let mut rest = row.clone();

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use steiner::format::{Amount, Scale};
 
 /// The classes of their rows.
-const CLASSES: [&str; 2] = ["connection", "premise"];
+pub const CLASSES: [&str; 2] = ["connection", "premise"];
 
 /// For each site, and for each of its premises.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ mod change;
 mod doubts;
 mod fees;
 pub mod ground;
+mod labels;
 pub mod quote;
 mod readings;
 pub mod role;

@@ -1,13 +1,14 @@
 //! A sheet has a column of prices, and its other columns say which roads each is for.
 
 use super::blanks::{self, Usual};
-use super::fees::Fees;
-use super::row::{DEAREST, NEVER, Tariff};
+use super::fees::{self, Fees};
+use super::row::{DEAREST, DROP, EXISTING, NEVER, Tariff};
 use super::tariffs::Tariffs;
 use crate::error::quote_all;
 use crate::read::sheet::columns::{PRICE, REMARKS};
 use crate::read::table::{Numbers, Row, Table};
 use crate::read::tags::CLASS;
+use crate::read::word::is_blank;
 use crate::{Budget, ImportError};
 
 pub const ANY: &[&str] = &["", "*"];
@@ -22,6 +23,13 @@ impl Tariffs {
     pub fn read(table: Table, budget: &Budget) -> Result<Self, ImportError> {
         let fault = |fault: String| Err(ImportError::in_file(table.file, fault));
         table.require(&[PRICE])?;
+        let titles = table.priced_titles();
+        let is_ours = |class: &str| ["*", DROP, EXISTING].contains(&class) || fees::CLASSES.contains(&class);
+        if let Some((_, stray)) =
+            titles.iter().find(|own| is_ours(&own.0) || is_blank(&own.0) || blanks::may_be_any(&own.0))
+        {
+            return fault(stray.clone());
+        }
         let unbound = (0..table.headings.len()).filter(|&place| !table.is_bound(place));
         let (attributes, unread): (Vec<_>, Vec<_>) =
             unbound.partition(|&place| is_attribute(&table.headings[place]));
@@ -53,7 +61,7 @@ impl Tariffs {
                     .for_each(|row| row.conditions.retain(|own| !own.1.eq_ignore_ascii_case(word)));
             }
         }
-        let mut tariffs = Self { rows, kinds, fees, ..Self::default() };
+        let mut tariffs = Self { rows, kinds, fees, titles, ..Self::default() };
         tariffs.sort();
         tariffs.other = tariffs.other_reading(&usual);
         if tariffs.forbid_drops() {

@@ -31,6 +31,9 @@ pub struct Tariffs {
     pub(super) tally: tally::Shared,
     #[serde(skip)]
     pub(super) other: Option<Box<OtherReading>>,
+    /// Rows above the headings with a word and an amount, and the fault if some road has that class.
+    #[serde(skip)]
+    pub(super) titles: Vec<(String, String)>,
 }
 
 /// The sheet, if its doubtful words are blanks.
@@ -45,8 +48,8 @@ pub(super) struct Doubt {
     pub row: usize,
     /// A heading, and the word under it.
     pub cell: (String, String),
-    /// Whether its column has an empty cell too.
-    pub is_beside_empty: bool,
+    /// Whether a road that has the word settles it. No program wrote it for a blank then.
+    pub is_value_if_met: bool,
 }
 
 #[derive(Clone, Copy)]

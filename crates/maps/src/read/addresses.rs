@@ -2,11 +2,12 @@
 
 use super::gis::Fields;
 use super::sheet::columns::{ADDRESS_IDS, ID};
+use super::sheet::without_zero;
 use super::site::Site;
 use super::table::{Renames, Table};
 use crate::ImportError;
 use crate::error::{first_few, quote};
-use crate::hashing::HashMap;
+use crate::hashing::{HashMap, HashSet};
 
 const STREET: &[&str] = &["nom_voie", "voie_nom"];
 const NUMBER: &str = "numero";
@@ -16,13 +17,52 @@ const NO_ADDRESS: &str = "99999";
 const POSITIONS: [&str; 4] = ["logement", "cage d’escalier", "bâtiment", "entrée"];
 const POSITION: &str = "position";
 
+/// AddressBase keeps a row of each property that is gone. These codes say so, also under a Shapefile's short heading.
+const HISTORICAL: [(&str, &str); 4] =
+    [("logical_status", "8"), ("logical_st", "8"), ("blpu_logical_status", "8"), ("blpu_state", "4")];
+const PARENT: [&str; 2] = ["parent_uprn", "parent_upr"];
+/// The class of a block, beside the rows of its flats.
+const SHELL: &str = "pp";
+const CLASS: [&str; 3] = ["classification_code", "classifica", "class"];
+
+fn is_british(table: &Table) -> bool {
+    table.has_heading(ADDRESS_IDS[0])
+}
+
+/// The rows of properties that are gone, and those of blocks whose flats are in the file too.
+fn british_non_premises(table: &Table) -> [Vec<usize>; 2] {
+    let has = |name: &str| is_british(table) && table.has_heading(name);
+    if !HISTORICAL.iter().any(|own| has(own.0)) && !PARENT.into_iter().any(has) {
+        return Default::default();
+    }
+    let (mut gone, mut shells, mut parents) = (Vec::new(), Vec::new(), HashSet::default());
+    for (number, row) in table.rows.iter().enumerate() {
+        let fields = table.fields(row);
+        let code =
+            |names: &[&str]| fields.text(names).map(|own| without_zero(&own).unwrap_or(&own).to_lowercase());
+        if HISTORICAL.iter().any(|(name, own)| code(&[name]).as_deref() == Some(own)) {
+            gone.push(number);
+            continue;
+        }
+        parents.extend(code(&PARENT));
+        shells.extend(code(&CLASS).filter(|own| own == SHELL).and(code(&ADDRESS_IDS[..1])).zip(Some(number)));
+    }
+    [gone, shells.into_iter().filter(|(id, _)| parents.contains(id)).map(|(_, number)| number).collect()]
+}
+
 fn is_french(table: &Table) -> bool {
     table.has_heading(NUMBER) && STREET.iter().any(|heading| table.has_heading(heading))
 }
 
 /// Besides those of any sites.
 pub fn read_columns(table: &Table) -> &'static [&'static str] {
-    if is_french(table) { &[NUMBER, "rep", "suffixe", "nom_voie", "voie_nom", POSITION] } else { &[] }
+    const BRITISH: &[&str] =
+        &[HISTORICAL[0].0, HISTORICAL[1].0, HISTORICAL[2].0, HISTORICAL[3].0, PARENT[0], PARENT[1]];
+    match (is_french(table), is_british(table)) {
+        (true, _) => &[NUMBER, "rep", "suffixe", "nom_voie", "voie_nom", POSITION],
+        (_, true) => BRITISH,
+        _ => &[],
+    }
 }
 
 pub fn french_name(fields: &Fields) -> Option<String> {
@@ -51,7 +91,9 @@ pub fn leave_out_non_premises(
             .unwrap_or(POSITIONS.len())
     };
     let (mut best, mut repeats) = (HashMap::default(), Vec::new());
-    let has_id = |row: usize| !table.cell(&table.rows[row], ID).text.is_empty();
+    let [gone, shells] = british_non_premises(table);
+    let has_id =
+        |row: usize| !table.cell(&table.rows[row], ID).text.is_empty() && gone.binary_search(&row).is_err();
     for (row, site) in
         sites.iter().enumerate().filter(|&(row, _)| (has_positions || has_own_ids) && has_id(row))
     {
@@ -66,9 +108,12 @@ pub fn leave_out_non_premises(
                 .fault(&format!("{id} is also the id in {first}; {advice}")));
         }
     }
-    for (mut rows, what) in
-        [(streets, "streets with no addresses"), (repeats, "further positions of an address")]
-    {
+    for (mut rows, what) in [
+        (streets, "streets with no addresses"),
+        (repeats, "further positions of an address"),
+        (gone, "historical addresses"),
+        (shells, "blocks beside their flats"),
+    ] {
         let is_own_word = |row: usize| sites[row].is_source || sites[row].is_required;
         rows.retain(|&row| !is_own_word(row));
         rows.iter().for_each(|&row| (sites[row].is_unwanted, sites[row].premises) = (true, Some(0)));

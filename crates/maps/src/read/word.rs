@@ -16,6 +16,11 @@ pub fn is_bare(text: &str, word: &str) -> bool {
     letters(text).eq(word.chars())
 }
 
+/// The list has spaces between its words.
+pub fn is_among(list: &str, text: &str) -> bool {
+    list.split(' ').any(|own| is_bare(text, own))
+}
+
 /// numpy writes the headings as a comment, so the first has this mark.
 pub fn uncommented(heading: &str) -> &str {
     heading.strip_prefix('#').map(str::trim_start).filter(|rest| !rest.is_empty()).unwrap_or(heading)

@@ -23,6 +23,18 @@ fn polygon() -> String {
 }
 
 #[test]
+fn a_row_above_the_tariffs_is_a_title_unless_it_would_price_something() {
+    let priced =
+        |above: &str| Town { tariffs: Some(format!("{above}\nclass,price\n*,9\n").leak()), ..block() };
+    for title in ["Budget,50000 EUR\n", "Exchange rate,1.08 USD", "Tariffs,2027"] {
+        priced(title).plan().assert_costs(900.0);
+    }
+    for row in ["road,3\n", "Drop,3\n", "connection,400 €", "*,3\n", "other,3", "NA,3"] {
+        assert_refused(priced(row), "row 1 reads like");
+    }
+}
+
+#[test]
 fn a_row_with_any_amount_that_the_table_reads_is_no_title() {
     let priced = |tariffs| Town { tariffs: Some(tariffs), ..block() };
     priced("class,price\nroad,3 €\n\nClass,Price\n*,9 €\n").plan().assert_costs(300.0);

@@ -64,3 +64,18 @@ fn a_column_that_cannot_be_read_as_named_is_refused() {
     assert!(town(sheet, &["cost=lat"]).fault().contains("no file of this import"));
     assert!(["premise=x", "premises", "id="].iter().all(|text| Renames::parse([&text.to_string()]).is_err()));
 }
+
+#[test]
+fn a_property_that_is_gone_and_a_block_beside_its_flats_are_no_premises() {
+    let served = |headings: &str, rows: &[&str]| {
+        let rows = rows.iter().zip(1..).map(|(row, place)| format!("{row},48.0001,9.00{place}\n"));
+        let all =
+            read(&town(format!("UPRN,{headings},LATITUDE,LONGITUDE\n{}", String::from_iter(rows)), &[]));
+        Vec::from_iter(all.as_array().unwrap().iter().map(|site| site[0].as_str().unwrap().to_owned()))
+    };
+    assert_eq!(served("LOGICAL_STATUS", &["1,1", "2,8", "3,6", "4,8.0"]), ["1", "3"]);
+    assert_eq!(served("LOGICAL_ST,BLPU_STATE", &["1,8,2", "1,1,2", "2,1,4", "3,1,"]), ["1", "3"]);
+    assert_eq!(served("LOGICAL_STATUS,required", &["1,1,", "2,8,1"]), ["1", "2"]);
+    let block = ["1,,PP", "2,1,RD06", "3,,PP", "4,,RD02", "5,4,RD06"];
+    assert_eq!(served("PARENT_UPRN,CLASSIFICATION_CODE", &block), ["2", "3", "4", "5"]);
+}

@@ -2,7 +2,7 @@
 
 use crate::saved::{DIRECT, block};
 use crate::sheets::assert_refused;
-use crate::town::{Solved, Town, layer, line};
+use crate::town::{Solved, Town, layer, line, sites};
 use gridwise_maps::Budget;
 use rand::SeedableRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -70,8 +70,37 @@ fn na_is_no_surface() {
 
 #[test]
 fn a_word_for_anything_turns_no_row_off() {
+    for rows in
+        ["track,any,2\n*,*,9", "track,All,2\nlane,sett,9", "any,gravel,2\n*,*,9", "track,alle,2\nalle,alle,9"]
+    {
+        on_gravel(rows).plan().assert_costs(200.0);
+    }
+    assert!(on_gravel("track,any,never\n*,*,9").fault().contains("forbid"));
+    for rows in ["track,sett,5\ntrack,other,2\n*,*,9", "track,mind,2\nlane,sett,9\nmind,mind,5"] {
+        assert_refused(on_gravel(rows), EITHER);
+    }
+    assert_refused(priced("CE", "track,any,2\n*,*,9"), EITHER);
+}
+
+#[test]
+fn a_word_for_anything_may_be_a_roads_own() {
+    priced("all", "track,all,2\n*,*,9").plan().assert_costs(200.0);
+    priced("CE", "track,all,2\ntrack,*,9").plan().assert_costs(900.0);
+    on_gravel("track,other,2\ntrack,*,9\n*,*,5").plan().assert_costs(900.0);
+}
+
+#[test]
+fn to_cross_any_barrier_is_to_cross_one() {
+    let barriers = Some(layer([line(&[[-50.0, 5.0], [150.0, 5.0]], json!({"waterway": "river"}))]));
+    let (sites, tariffs) =
+        (sites(&[[0.0, 0.0], [0.0, 10.0]]), Some("class,crosses,price\ndrop,any,7\ndrop,,1\n*,,1"));
+    Town { barriers, sites, tariffs, ..priced("", "") }.plan().assert_costs(70.0);
+}
+
+#[test]
+fn an_unknown_word_for_anything_turns_no_row_off() {
     known::fails("a-word-for-anything-turns-a-tariff-off", "the row is off", || {
-        let cost = on_gravel("track,any,2\n*,*,9")
+        let cost = on_gravel("track,yoyote,2\n*,*,9")
             .import(&Budget::unlimited())
             .map(|own| Solved::new(own.file).cost);
         assert!(cost.is_err() || cost == Ok(on_gravel("track,*,2\n*,*,9").plan().cost), "the row is off");

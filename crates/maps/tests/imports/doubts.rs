@@ -47,10 +47,10 @@ fn a_code_for_built_is_not_the_yes_of_another_column() {
 
 #[test]
 fn a_value_for_built_that_nothing_heeds_is_refused() {
-    let with = |built| given(column("tila", json!(["kesken", "valmis"])), &[], &[built]);
+    let with = |built| given(column("vaihe", json!(["kesken", "valmis"])), &[], &[built]);
     assert_refused(with("valmis"), "--built HEADING=VALUE");
-    assert_refused(with("tlia=valmis"), "`tlia=valmis`");
-    with("tila=valmis").plan().assert_costs(100.0);
+    assert_refused(with("viahe=valmis"), "`viahe=valmis`");
+    with("vaihe=valmis").plan().assert_costs(100.0);
     assert_refused(given(road(json!({"tila": "kesken"})), &["status=tila"], &["valmis"]), "`never`");
     let this_quarter = cables(&[json!({"status": 8, "id": 9})]);
     given(this_quarter, &[], &["8", "9"]).plan().assert_costs(0.0);
@@ -122,6 +122,20 @@ fn a_workbooks_hidden_rows_are_named() {
 }
 
 #[test]
+fn a_kmls_hidden_folders_are_read_and_named() {
+    let cable = placemark(&shape("LineString", &DIRECT), "");
+    let with = |inside: String| Town { existing: Some(kml(&folder("North", &inside))), ..block() };
+    assert!(!with(format!("<visibility>1</visibility>{cable}")).said().contains("hidden"));
+    let hidden = "<visibility>0</visibility>";
+    for town in
+        [format!("{hidden}{cable}"), cable.replace("<LineString", &format!("{hidden}<LineString"))].map(with)
+    {
+        assert!(town.said().contains("and are read too: `North`"), "{}", town.said());
+        town.plan().assert_costs(0.0);
+    }
+}
+
+#[test]
 fn kinds_of_cable_in_an_unknown_language_are_asked_about() {
     for (heading, [planned, built]) in [
         ("tila", ["suunniteltu", "käytössä"]),
@@ -159,9 +173,24 @@ fn punctuation_or_an_owners_name_is_no_status() {
 }
 
 #[test]
+fn a_status_under_its_heading_in_another_language_is_asked_about() {
+    for (heading, [planned, built]) in [
+        ("tila", ["kesken", "valmis"]),
+        ("Stav", ["1", "2"]),
+        ("stan_kabla", ["Planowany", "Czynny"]),
+        ("estado", ["pendiente", "ejecutado"]),
+    ] {
+        let town = || cables(&[planned, built].map(|own| json!({"type": "duct", heading: own})));
+        assert_refused(town(), "--built HEADING=VALUE");
+        given(town(), &[], &[&format!("{heading}={built}")]).plan().assert_costs(100.0);
+    }
+    column("estado", json!(["Jalisco", "Sonora"])).plan().assert_costs(0.0);
+}
+
+#[test]
 fn a_status_in_any_language_is_not_free() {
     known::fails("a-status-in-an-unknown-language-is-built", "planned cable is free", || {
-        let town = column("tila", json!(["kesken", "valmis"]));
+        let town = column("vaihe", json!(["kesken", "valmis"]));
         let cost = town.import(&Budget::unlimited()).ok().map(|own| Solved::new(own.file).cost);
         assert!(cost.is_none_or(|cost| cost > 99.0), "planned cable is free");
     });

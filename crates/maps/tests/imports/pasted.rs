@@ -1,9 +1,12 @@
 //! What people and their tools put in a file, beside what they mean.
 
 use crate::town::{Town, dataset, layer, line, point};
+use gridwise_maps::curve::{Curve, Target};
 use gridwise_maps::plan::Detail;
 use gridwise_maps::{Budget, Hints, Import, Imported, Renames};
 use serde_json::{Value, json};
+use std::sync::Arc;
+use steiner::Instance;
 
 const SITES: &str = "revenue,id,lat,lon,source\n,x,48,9,1\n7,b,48,9.002,0\n";
 
@@ -64,6 +67,30 @@ fn a_tariffs_label_is_no_condition_though_roads_have_such_a_tag() {
 }
 
 #[test]
+fn a_tariff_for_a_road_that_this_map_lacks_prices_nothing() {
+    for tariffs in [
+        "class,name,price\ntrack,High Street,never\n*,,0.01\n",
+        "class,name,price\ntrack,Hauptstraße,90\ndrop,,1\n*,,0.01\n",
+        "class,ref,price\ntrack,B 12,90\n*,,0.01\n",
+        "class,name,price\ntrack,Unter den Linden,90\nlane,,5\n*,,0.01\n",
+        "class,name,price\ntrack,Anger,90\nlane,Graben,9\nlane,,5\n*,,0.01\n",
+    ] {
+        let plan = street(SITES, tariffs).plan();
+        plan.assert_costs(1.49);
+        assert!(!plan.found("unused_tariff").is_empty(), "{tariffs}");
+    }
+    for labels in [
+        "class,name,price\ntrack,Soft dig,0.01\n*,,90\n",
+        "class,name,price\ntrack,Farm Road,0.01\nlane,Side Street,5\n*,,90\n",
+        "class,name,price\ntrack,Soft dig,0.01\nlane,Verge,5\npath,,5\n*,,90\n",
+        "class,ref,price\ntrack,T1,0.01\ndrop,T2,5\nlane,,5\n*,,90\n",
+        "class,ref,price\ntrack,T1,0.01\n*,T2,90\n",
+    ] {
+        assert!(street(SITES, labels).import(&Budget::unlimited()).is_err(), "{labels}");
+    }
+}
+
+#[test]
 fn the_name_of_a_layer_is_no_level() {
     let bridges = |[one, other]: [Value; 2]| {
         let roads = layer([
@@ -87,6 +114,21 @@ fn a_budget_whose_point_may_part_thousands_is_refused() {
     let is_taken = |list| Detail::new(false, None, Some(list)).is_ok();
     assert_eq!(["500.000", "9000, 1.500"].map(is_taken), [false; 2]);
     assert_eq!(["500.00", "0.500", "1500.000", "12.345"].map(is_taken), [true; 4]);
+}
+
+#[test]
+fn a_budget_is_a_fraction_where_thousands_would_be_absurd() {
+    let is_taken = |list, cost| {
+        let file = between_towns(&format!("from,to,cost\n1,2,{cost}\n"), b"from,to\n", &[]).file;
+        let instance = Arc::new(Instance::read(file.as_bytes()).unwrap());
+        let for_phases = Detail::new(false, None, Some(list)).is_ok_and(|own| own.check(&instance).is_ok());
+        let curve =
+            |targets| Curve::new(file.as_bytes(), instance, "towns", 4, targets, &Budget::unlimited());
+        assert_eq!(Target::parse(None, Some(list)).and_then(curve).is_ok(), for_phases);
+        for_phases
+    };
+    assert!(is_taken("60.250", 200.5) && is_taken("70, 60.250", 6000.0));
+    assert!(!is_taken("60.250", 7000.0) && !is_taken("60.250, 1.250", 200.0) && !is_taken("500.000", 200.0));
 }
 
 fn between_towns(routes: &str, existing: &[u8], columns: &[&str]) -> Imported {

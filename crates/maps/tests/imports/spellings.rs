@@ -166,27 +166,79 @@ fn a_known_yes_loses_no_exchange() {
     }
 }
 
+fn of_osm(cells: &[&str]) -> Town {
+    let row = |(place, cell): (usize, &&str)| format!("{place},48,{:.5},{cell}\n", 9.0 + 7e-5 * place as f64);
+    town(format!("osm_id,lat,lon,source\n{}", String::from_iter(cells.iter().enumerate().map(row))))
+}
+
 #[test]
 fn a_mark_that_looks_like_an_origin_loses_no_exchange() {
-    for sheet in [
-        "osm_id,lat,lon,source\n7,48,9,OLT\n8,48,9.001,\n",
-        "lat,lon,source\n48,9,POP\n48,9.0005,home\n48,9.001,shop\n",
+    let many = [&["keskus"][..], &["koti"; 20], &["kauppa"; 12]].concat();
+    for cells in [
+        &["OLT", ""][..],
+        &["keskus", ""],
+        &["POP", "home", "shop"],
+        &many,
+        &["OLT 2", "Bing", "survey", ""],
+        &["Main exchange north", "Bing", "Bing"],
+        &["Central office", "Bing", "Bing"],
     ] {
-        known::fails("a-mark-passes-for-an-origin", "there is no exchange", || {
-            let own = town(sheet);
-            let is_refused = own.import(&gridwise_maps::Budget::unlimited()).is_err();
-            assert!(is_refused || exchanges(&own) == 1, "there is no exchange");
-        });
+        for own in [of_osm(cells), with_sources(cells)] {
+            assert_refused(own, &format!("`{}` may mark an exchange", cells[0]));
+        }
     }
 }
 
 #[test]
+fn an_unknown_mark_among_known_origins_loses_no_exchange() {
+    known::fails("a-mark-passes-for-an-origin", "there is no exchange", || {
+        let own = of_osm(&["keskus", "Bing", "Bing", ""]);
+        let is_refused = own.import(&gridwise_maps::Budget::unlimited()).is_err();
+        assert!(is_refused || exchanges(&own) == 1, "there is no exchange");
+    });
+}
+
+#[test]
+fn known_origins_need_no_flag() {
+    let many = [["Vertrieb"; 11], ["Begehung"; 11], ["Amt"; 11]].concat();
+    for cells in [
+        &["google", "microsoft"][..],
+        &["Bing", "", ""],
+        &["cadastre-dgi-fr", "Relevé"],
+        &["ArcGIS Hub", "Central Statistics Office"],
+        &["https://data.example.co.uk", ""],
+        &many,
+    ] {
+        assert_eq!(exchanges(&with_sources(cells)), 0, "{cells:?}");
+    }
+}
+
+fn of_two_kinds(heading: &str, kinds: [&str; 2]) -> Town {
+    Town {
+        existing: Some(layer(kinds.map(|own| line(&DIRECT, json!({"name": "7", heading: own}))))),
+        ..block()
+    }
+}
+
+#[test]
+fn where_cable_runs_and_whose_it_is_are_no_statuses() {
+    for (heading, kinds) in [
+        ("pose", ["aérien", "forage dirigé"]),
+        ("support", ["aérien", "souterrain"]),
+        ("tendido", ["aéreo", "subterráneo"]),
+        ("propriétaire", ["régie", "département"]),
+    ] {
+        of_two_kinds(heading, kinds).plan().assert_costs(0.0);
+    }
+    assert_refused(of_two_kinds("support", ["aérien", "à poser"]), "--built HEADING=VALUE");
+}
+
+#[test]
 fn two_origins_or_two_kinds_of_cable_need_no_flag() {
-    let cables = layer(["aérien", "souterrain"].map(|own| line(&DIRECT, json!({"name": "7", "pose": own}))));
     for own in [
-        with_sources(&["google", "microsoft"]),
+        with_sources(&["Vertrieb", "Begehung"]),
         with_sources(&["SIM", "OSM", "IBGE"]),
-        Town { existing: Some(cables), ..block() },
+        of_two_kinds("asennus", ["ilmassa", "vedessä"]),
     ] {
         let is_read = own.import(&gridwise_maps::Budget::unlimited()).is_ok();
         known::fails("two-plain-words-need-a-flag", "it is refused", || assert!(is_read, "it is refused"));

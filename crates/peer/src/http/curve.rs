@@ -79,6 +79,7 @@ pub fn write_curve(
     let detail =
         Detail::new(asked.all_attributes == Some(true), asked.optical_reach, asked.phases.as_deref())
             .map_err(refuse)?;
+    detail.check(&instance).map_err(refuse)?;
     let points = asked.points.unwrap_or(USUAL_POINTS);
     let mut curve = Curve::new(&file, instance, &answer.name, points, targets, budget).map_err(refuse)?;
     while inputs.len() > 0 {

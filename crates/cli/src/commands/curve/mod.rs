@@ -114,6 +114,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let Input { name, bytes, loaded, .. } = Input::read_map(&args.file)?;
     let Loaded::Steiner(instance) = &loaded else { bail!("a synthetic tree has no premises") };
     let detail = args.plan_files.detail()?;
+    detail.check(instance)?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;
     files.iter().filter(|files| files.are_wanted()).try_for_each(|files| files.prepare(curve.atlas()))?;
     let why = with_losses("the memory ran out");

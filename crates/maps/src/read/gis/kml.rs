@@ -34,6 +34,8 @@ struct Placemarks {
     /// By a schema's id and its field, the name that is shown.
     labels: HashMap<String, HashMap<String, String>>,
     count: i64,
+    /// The names of the folders and placemarks that were unticked when the file was saved.
+    hidden: IndexSet<String>,
 }
 
 pub fn is_one(name: &str) -> bool {
@@ -113,6 +115,9 @@ impl Placemarks {
                         name.into_iter().chain(above.iter().filter_map(|folder| folder.text_of("name")));
                     self.add_placemark(element, folders.collect(), found)?;
                 }
+                "visibility" if ["0", "false"].contains(&element.text.trim()) => {
+                    self.note_hidden(above, found)?
+                }
                 "displayName" if above.last().is_some_and(|own| own.tag == "SimpleField") => {
                     if let [.., schema, field] = above {
                         let [id, name] =
@@ -137,7 +142,27 @@ impl Placemarks {
                 }
             }
             Ok(true)
-        })
+        })?;
+        let hidden = quote_all(std::mem::take(&mut self.hidden));
+        if !hidden.is_empty() {
+            found
+                .account
+                .warn(format!("these are hidden, or have hidden placemarks, and are read too: {hidden}"));
+        }
+        Ok(())
+    }
+
+    /// To hide a folder is only a way to look at the rest, so it counts all the same.
+    fn note_hidden(&mut self, above: &[Element], found: &mut Found) -> Result<(), Fault> {
+        if above.last().is_some_and(|own| ["Document", "Folder", "Placemark"].contains(&&*own.tag)) {
+            let folders = above.iter().rev().filter(|own| own.tag != "Placemark");
+            let name = folders.chain(above.last()).find_map(|own| own.text_of("name")).unwrap_or("no name");
+            if !self.hidden.contains(name) {
+                found.budget.spend(100 + name.len())?;
+                self.hidden.insert(name.into());
+            }
+        }
+        Ok(())
     }
 
     /// A folder's name may stand after its placemarks.

@@ -56,6 +56,7 @@ pub const PRICE: Column = &[
     "tariff",
     "rate",
 ];
+pub const TARIFF_CLASS: Column = &["class", "highway", "fclass"];
 /// What a price may be, besides an amount.
 pub const NEVER: &[&str] = &["never", "forbidden", "inf", "infinity"];
 /// Free text.

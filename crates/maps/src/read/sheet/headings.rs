@@ -1,7 +1,7 @@
 //! Which row holds a sheet's headings. A title, a date or a few remarks may stand above it.
 
 use super::cells::Line;
-use super::columns::{Column, FROM, Form, NEVER, PRICE, SHAPE, SOURCE};
+use super::columns::{Column, FROM, Form, NEVER, PRICE, SHAPE, SOURCE, TARIFF_CLASS};
 use super::decimal_mark::DecimalMark;
 use super::renames::Renames;
 use crate::read::word::uncommented;
@@ -37,12 +37,13 @@ impl Candidate {
                     || (text.len() >= FEWEST_DIGITS
                         && text.bytes().skip(2).all(|digit| digit.is_ascii_hexdigit()))
             }
-            _ => {
-                DecimalMark::BOTH.iter().any(|mark| mark.read(text).is_some())
-                    || NEVER.contains(&&*text.to_lowercase())
-            }
+            _ => is_amount(text),
         })
     }
+}
+
+pub fn is_amount(text: &str) -> bool {
+    DecimalMark::BOTH.iter().any(|mark| mark.read(text).is_some()) || NEVER.contains(&&*text.to_lowercase())
 }
 
 impl Expected<'_> {
@@ -93,8 +94,18 @@ impl Expected<'_> {
         };
         let is_comment =
             |above: usize| [above, place].iter().all(|&own| lines[own].text(0).starts_with("# "));
-        let is_stray =
-            |&above: &usize| headings.heads(&lines[above]) && !is_apart(above) && !is_comment(above);
+        // Only the roads can tell whether `Budget` is a class.
+        let class = lines[place]
+            .cells
+            .iter()
+            .position(|cell| TARIFF_CLASS.contains(&&*cell.text.trim().to_lowercase()));
+        let has_class = |above: usize| {
+            headings.kind == PRICE
+                && class.is_some_and(|own| lines[above].text(own).starts_with(char::is_alphabetic))
+        };
+        let is_stray = |&above: &usize| {
+            headings.heads(&lines[above]) && !is_apart(above) && !is_comment(above) && !has_class(above)
+        };
         (0..place).find(is_stray).map(|above| &lines[above])
     }
 }

@@ -13,7 +13,7 @@ mod text;
 mod workbook;
 
 pub use cells::{Line, NOT_WORKED_OUT, Value, WORK_IT_OUT};
-pub use headings::{Expected, FEWEST_DIGITS};
+pub use headings::{Expected, FEWEST_DIGITS, is_amount};
 pub use pandas::without_zero;
 pub use rows::{CUT_SHORT, Sheet, no_title};
 pub use workbook::is_one;

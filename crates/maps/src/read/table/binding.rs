@@ -6,9 +6,8 @@ use super::rows::{Row, Table};
 use crate::ImportError;
 use crate::error::{first_few, quote};
 use crate::hashing::HashSet;
-use crate::read::sheet::Expected;
 use crate::read::sheet::columns::*;
-use crate::read::sheet::decimal_mark::DecimalMark;
+use crate::read::sheet::{Expected, is_amount};
 
 /// Two columns may hold one place, rounded differently. In degrees this is a metre.
 const SAME_NUMBER: f64 = 1e-5;
@@ -90,10 +89,6 @@ impl Table<'_> {
             let mut seen = HashSet::default();
             ["town", "site"].contains(&&*self.headings[place])
                 && !self.filled(place).all(|id| seen.insert(id))
-        };
-        let is_amount = |text: &str| {
-            DecimalMark::BOTH.iter().any(|mark| mark.read(text).is_some())
-                || NEVER.contains(&&*text.to_lowercase())
         };
         prefer(&mut places, |&place| self.filled(place).next().is_some());
         match column {

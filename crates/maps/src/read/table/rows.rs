@@ -7,9 +7,9 @@ use crate::parallel::in_order;
 use crate::read::gis::{Attributes, Fields, Geometry};
 use crate::read::given::Given;
 use crate::read::ledger::Account;
-use crate::read::sheet::columns::Column;
+use crate::read::sheet::columns::{Column, PRICE, TARIFF_CLASS};
 use crate::read::sheet::decimal_mark::DecimalMark;
-use crate::read::sheet::{CUT_SHORT, Line, NOT_WORKED_OUT, Value, WORK_IT_OUT, no_title};
+use crate::read::sheet::{CUT_SHORT, Line, NOT_WORKED_OUT, Value, WORK_IT_OUT, is_amount, no_title};
 use std::sync::Arc;
 
 pub struct Table<'a> {
@@ -134,6 +134,17 @@ impl<'a> Table<'a> {
             Some((row, headings)) => Err(ImportError::in_file(self.file, no_title(row.number, headings))),
             None => Ok(()),
         }
+    }
+
+    /// Each row above the headings that reads like a tariff: its class, and the fault if it is one.
+    pub fn priced_titles(&self) -> Vec<(String, String)> {
+        let class = self.headings.iter().position(|own| TARIFF_CLASS.contains(&&**own));
+        let priced = |row: &Line| {
+            let class = row.text(class?).to_lowercase();
+            let has_price = self.places_of(PRICE).iter().any(|&place| is_amount(row.text(place)));
+            (has_price && !class.is_empty()).then_some((class, no_title(row.number, self.heading_row?)))
+        };
+        self.titles.iter().filter_map(priced).collect()
     }
 
     /// A feature that lacks a property is caught at its cell instead.

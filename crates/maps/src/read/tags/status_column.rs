@@ -6,13 +6,26 @@ use crate::read::ledger::{Account, Heed};
 use crate::read::sheet::columns::{ID, NAME, REMARKS};
 use crate::read::sheet::without_zero;
 use crate::read::table::{Hints, yes_or_no};
+use crate::read::word::is_among;
 use indexmap::IndexMap;
 
 const DIGITS_OF_A_YEAR: usize = 4;
 /// A column with no more different values may be a status in some other language.
 pub const FEW_VALUES: usize = 6;
 /// These hold no status, in whatever language their values are.
-const OTHER_KINDS: &[&str] = &["owner", "operator", "material", "street"];
+const OTHER_KINDS: &str = "owner operator material street placement pose modepose typepose propriétaire proprietaire \
+    opérateur gestionnaire matériau commune rue eigentümer betreiber verlegeart straße gemeinde ort propietario operador \
+    municipio proprietário proprietario materiale eigenaar ägare ejer eier omistaja właściciel vlastník";
+/// Nor does a column that only says where each cable runs.
+const PLACEMENTS: &str = "aerial overhead buried underground duct facade façade aérien aérienne souterrain souterraine enterré \
+    conduite pleineterre immeuble aéreo aérea subterráneo subterrâneo subterránea enterrado canalizado fachada oberirdisch \
+    unterirdisch erdverlegt freileitung leerrohr";
+/// `status` in further languages. Some have other meanings too, so what stands under them is only asked about.
+const FOREIGN_HEADINGS: &str = "tila stav stan stanje stare állapot allapot státusz durum tilstand tillstånd toestand staat \
+    olek seisund būsena stāvoklis situação situacao situación situacion estatus avancement bauzustand baustand \
+    статус состояние стан κατάσταση 状態 状态 상태 الحالة";
+/// These also head federal states, which have capitals.
+const STATES: &str = "estado stato etat état";
 
 pub struct Column {
     pub heading: Heading,
@@ -54,7 +67,17 @@ fn has_kinds(column: &Column) -> bool {
         && !column.values.keys().any(|text| text.contains(char::is_numeric))
 }
 
-/// A column that sorts the cables into a few kinds by words, in a file with letters that English lacks, and no heading that is known.
+fn has_a_foreign_status(name: &str, column: &Column) -> bool {
+    let is_headed =
+        |list| name.split(|letter: char| !letter.is_alphabetic()).any(|word| is_among(list, word));
+    let has_states = column.values.keys().all(|text| text.starts_with(char::is_uppercase));
+    (2..=FEW_VALUES).contains(&column.values.len())
+        && !column.values.keys().any(|text| is_date(text))
+        && (is_headed(FOREIGN_HEADINGS) || (is_headed(STATES) && !has_states))
+}
+
+/// A column that sorts the cables into a few kinds. Its heading is a status in some other language, or else the file has
+/// letters that English lacks, and no heading that is known.
 pub fn in_an_unknown_language(
     columns: &IndexMap<String, Column>,
     has_use: impl Fn(&str) -> bool,
@@ -62,6 +85,9 @@ pub fn in_an_unknown_language(
     let unread = || {
         columns.iter().filter(|(name, _)| !has_use(name) && !ID.contains(&name.as_str()) && !is_label(name))
     };
+    if let Some((name, _)) = unread().find(|(name, own)| has_a_foreign_status(name, own)) {
+        return Some(name);
+    }
     // A KML has these in any language. Beside them, it takes a value that is no proper name to show one.
     let has_labels = columns.keys().any(|name| is_label(name));
     let values = unread().flat_map(|(_, own)| own.values.keys().filter(|_| !has_labels || has_kinds(own)));
@@ -72,7 +98,10 @@ pub fn in_an_unknown_language(
         .flat_map(|text| text.chars())
         .any(|own| own.is_alphabetic() && !own.is_ascii());
     (is_foreign && columns.values().all(|own| own.heading == Heading::Other)).then_some(())?;
-    unread().find(|(name, own)| has_kinds(own) && !OTHER_KINDS.contains(&name.as_str())).map(|(name, _)| name)
+    let is_other = |name: &str, own: &Column| {
+        is_among(OTHER_KINDS, name) || own.values.keys().all(|text| is_among(PLACEMENTS, text))
+    };
+    unread().find(|(name, own)| has_kinds(own) && !is_other(name, own)).map(|(name, _)| name)
 }
 
 impl Column {
