@@ -297,10 +297,42 @@ def test_a_copy_of_a_plans_layers_keeps_the_duct_that_it_only_taps(tmp_path, mon
     assert quarter("copy.geojson", "c,48,9.008\n")["cost"] == pytest.approx(quarter("duct.csv", "c,48,9.008\n")["cost"], abs=1)
 
 
-@known_bug("python-refuses-huge-floats")
+def huge(unit):
+    return networkx.Graph([("a", "b", {"weight": 1.5 * unit}), ("b", "c", {"weight": 2 * unit}), ("a", "c", {"weight": 4 * unit})])
+
+
 def test_huge_floats_get_a_certificate(tmp_path):
+    tree = gridwise.solve(huge(1e27), "ac", certificate=tmp_path)
+    assert tree.graph["cost"] == pytest.approx(3.5e27) == tree.graph["lower_bound"]
+    gridwise.check(tmp_path)
+    assert json.loads((tmp_path / "answer.json").read_text())["name"] == "graph (in units of 1e27)"
+
+
+def test_a_fleet_solves_huge_floats(lab, tmp_path):
+    fleet, seen = gridwise.Fleet(lab.client, lab.apis), []
+    tree = gridwise.solve(huge(1e27), "ac", on=fleet, progress=seen.append, start=[("a", "c")])
+    job = gridwise.submit(huge(1e27), "ac", on=fleet, certify=True)
+    collected = gridwise.collect(job, huge(1e27), "ac", on=fleet, certificate=tmp_path)
+    resumed = gridwise.solve(huge(1e27), "ac", on=fleet, resume=job)
+    bounds = [each.graph["lower_bound"] for each in (tree, collected, resumed)]
+    assert [*bounds, seen[-1].cost, fleet.progress(job).cost] == pytest.approx([3.5e27] * 5)
+    gridwise.check(tmp_path)
+    for other in (1, 1e28):
+        with pytest.raises(ValueError, match="another graph"):
+            gridwise.collect(job, huge(float(other)), "ac", on=fleet)
+
+
+def test_a_graphs_name_changes_no_unit():
+    graph, seen = huge(1), []
+    graph.name = "ducts (in units of 1e3)"
+    gridwise.solve(graph, "ac", progress=seen.append)
+    assert seen[-1].cost == 3.5
+
+
+@known_bug("python-refuses-huge-floats")
+def test_a_study_takes_huge_floats():
     try:
-        tree = gridwise.solve(networkx.Graph([("a", "b", {"weight": 1e27})]), ["a", "b"], certificate=tmp_path)
+        study = gridwise.Study(huge(1e27), "ac")
     except (gridwise.GridwiseError, ValueError) as error:
         raise AssertionError(error) from error
-    assert tree.graph["cost"] == 1e27
+    assert float(study.plan.cost) == pytest.approx(3.5e27)

@@ -1,12 +1,14 @@
 """An answer, as the command and the API both print it."""
 
 import json
+import re
 from collections.abc import Callable
 from dataclasses import dataclass, fields
 from decimal import Decimal
 from typing import TypedDict, cast
 
 PROVED_STATUSES = ("optimal", "optimal_rounded", "infeasible")
+UNIT = re.compile(r" \(in units of 1e(\d+)\)$")
 
 
 class Rounded(TypedDict):
@@ -52,6 +54,12 @@ class Progress:
 Watcher = Callable[[Progress], object] | None
 
 
+def name_in_units(name: str, power: int) -> str:
+    return f"{name} (in units of 1e{power})"
+
+
 def parse_progress(text: bytes) -> Progress:
     answer = json.loads(text)
+    if unit := UNIT.search(answer.get("name", "")):
+        answer.update({key: float(Decimal(str(answer[key])).scaleb(int(unit[1]))) for key in ("cost", "lower_bound") if answer.get(key)})
     return Progress(**{field.name: answer.get(field.name) for field in fields(Progress)})

@@ -15,6 +15,7 @@ from .certificate import Certificate
 from .errors import GridwiseError, Unavailable
 from .line import Call
 from .peers import Peers, Reply
+from .scaled import Written
 
 if sys.version_info >= (3, 11):
     import tomllib
@@ -83,10 +84,16 @@ class Fleet:
     def read(self, job: str) -> Answer:
         return parse_answer(self._ask("GET", _route(job), self._patience, WAIT_SECONDS))
 
-    def ensure_about(self, job: str, instance: bytes) -> None:
+    def as_submitted(self, job: str, instance: Written) -> Written:
+        """The instance, in the unit of a job that must be about it."""
         file = self._ask("GET", f"{_route(job)}/file", self._patience)
-        if (file.partition(b"END\n")[2] if file.startswith(b"SECTION Start") else file) != instance:
+        file = file.partition(b"END\n")[2] if file.startswith(b"SECTION Start") else file
+        if file == instance.file:
+            return instance
+        larger = instance.in_a_larger_unit()
+        if file != larger.file:
             raise ValueError(f"job {job} is about another graph, or other terminals or prizes")
+        return larger
 
     def resume(self, job: str, limits: Mapping[str, float | str]) -> Answer:
         """The answer is of the job that carries on from where `job` stopped."""

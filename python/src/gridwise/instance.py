@@ -9,7 +9,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 
 import networkx as nx
 
-from .answer import Answer
+from .answer import UNIT, Answer
 from .errors import GridwiseError, Infeasible
 from .weights import bound_like, ensure_amount, exact_total, is_amount, is_decimal, printable, total, value, widened
 
@@ -69,7 +69,9 @@ class Instance(Generic[Node]):
             warnings.warn(self._notes[0], stacklevel=3)
 
         self.file = self._file(weights)
-        self.name = "".join(each if each.isprintable() else " " for each in str(graph.name or "graph")[:50])
+        name = "".join(each if each.isprintable() else " " for each in str(graph.name or "graph")[:50])
+        # The graph's own unit must not pass for one that it was converted to.
+        self.name = f"{name}." if UNIT.search(name.rstrip()) else name
         self.may_be_rounded = not all(map(is_decimal, {*map(type, weights.values()), *map(type, self._prizes.values())}))
 
     def _file(self, weights: Mapping[int, Any]) -> bytes:

@@ -1,36 +1,43 @@
-"""The solver drops only decimals. So floats that are too large for it are solved in a larger unit, which the caller never sees."""
+"""The solver drops only decimals. So floats that are too large for it are solved in a larger unit, which the job's name states."""
 
 import re
-from collections.abc import Mapping
-from dataclasses import replace
+from dataclasses import dataclass
 from decimal import Decimal
 
-from .answer import Answer, Progress, Watcher
-from .local import Local
+from .answer import Answer, name_in_units
 from .weights import EXACT
 
 # An edge's cost or a prize. The edges of a start have none.
 AMOUNT = re.compile(r"^(E \d+ \d+|TP \d+) (\S+)$", re.MULTILINE)
 
 
-def run_in_a_larger_unit(on: Local, file: bytes, name: str, options: Mapping[str, float | str], watcher: Watcher) -> Answer:
-    """As `Local.run`. Only the answer's `text` stays in that unit."""
-    text = file.decode()
-    power = max(Decimal(found[2]) for found in AMOUNT.finditer(text)).adjusted()
+@dataclass(frozen=True)
+class Written:
+    """An instance as the solver gets it. Its amounts count in units of ten to the `power`."""
 
-    def back(amount: Decimal | float) -> Decimal:
-        return Decimal(str(amount)).scaleb(power, EXACT)
+    file: bytes
+    name: str
+    power: int = 0
 
-    def watch(now: Progress) -> None:
-        cost, bound = (amount and float(back(amount)) for amount in (now.cost, now.lower_bound))
-        if watcher:
-            watcher(replace(now, cost=cost, lower_bound=bound))
+    def in_a_larger_unit(self) -> "Written":
+        text = self.file.decode()
+        power = max((Decimal(found[2]) for found in AMOUNT.finditer(text)), default=Decimal(0)).adjusted()
+        smaller = AMOUNT.sub(lambda found: f"{found[1]} {Decimal(found[2]).scaleb(-power, EXACT) or 0}", text)
+        # Without this, a graph with the same digits in another unit would have the same file.
+        smaller = smaller.removesuffix("EOF") + f'SECTION Comment\nRemark "in units of 1e{power}"\nEND\nEOF'
+        return Written(smaller.encode(), name_in_units(self.name, power), power)
 
-    smaller = AMOUNT.sub(lambda found: f"{found[1]} {Decimal(found[2]).scaleb(-power, EXACT) or 0}", text)
-    answer = on.run(smaller.encode(), name, options, watch if watcher else None)
-    answer["cost"] = answer["cost"] and back(answer["cost"])
-    answer["lower_bound"] = answer["lower_bound"] and back(answer["lower_bound"])
-    answer["edges"] = answer["edges"] and [(one, other, back(cost)) for one, other, cost in answer["edges"]]
-    if rounded := answer["rounded"]:
-        answer["rounded"] = {"decimals": rounded["decimals"] - power, "cost": rounded["cost"] and back(rounded["cost"])}
-    return answer
+    def in_own_numbers(self, answer: Answer) -> Answer:
+        """Only its `text` stays in that unit."""
+        if not self.power:
+            return answer
+
+        def back(amount: Decimal | int) -> Decimal:
+            return Decimal(amount).scaleb(self.power, EXACT)
+
+        answer["cost"] = answer["cost"] and back(answer["cost"])
+        answer["lower_bound"] = answer["lower_bound"] and back(answer["lower_bound"])
+        answer["edges"] = answer["edges"] and [(one, other, back(cost)) for one, other, cost in answer["edges"]]
+        if rounded := answer["rounded"]:
+            answer["rounded"] = {"decimals": rounded["decimals"] - self.power, "cost": rounded["cost"] and back(rounded["cost"])}
+        return answer

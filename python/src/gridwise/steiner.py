@@ -8,13 +8,13 @@ from typing import Any
 
 import networkx as nx
 
-from .answer import Progress
+from .answer import Answer, Progress
 from .certificate import Certificate
 from .errors import GridwiseError
 from .fleet import Fleet
 from .instance import Instance, Node
 from .local import Local
-from .scaled import run_in_a_larger_unit
+from .scaled import Written
 
 
 def solve(
@@ -80,29 +80,26 @@ def solve(
     if resume is not None and not isinstance(on, Fleet):
         raise ValueError("only a fleet's job can be resumed")
     options = _options(instance, time_limit, gap, round, verify or certificate is not None)
-    file = instance.start(start) + instance.file
-    files = None if certificate is None else Certificate.begin(certificate, instance.file)
-    if isinstance(on, Fleet):
+    head = instance.start(start)
+
+    def run(written: Written) -> Answer:
+        files = None if certificate is None else Certificate.begin(certificate, written.file)
+        if not isinstance(on, Fleet):
+            return written.in_own_numbers((on or Local()).run(head + written.file, written.name, options, progress, files))
         if resume is None:
-            first = on.submit(file, instance.name, {**options, **({"assurance": "certify"} if files else {})})
+            first = on.submit(head + written.file, written.name, {**options, **({"assurance": "certify"} if files else {})})
         else:
-            on.ensure_about(resume, instance.file)
             first = on.resume(resume, {key: options[key] for key in options.keys() & {"time_limit", "gap"}})
         try:
-            answer = on.follow(first, progress, files)
+            return written.in_own_numbers(on.follow(first, progress, files))
         except KeyboardInterrupt:
             on.abandon(first["job"])
             raise
-    else:
-        on = on or Local()
-        try:
-            answer = on.run(file, instance.name, options, progress, files)
-        except GridwiseError as error:
-            # A certificate would show the other unit, as a fleet would.
-            if files or options.get("round") != "auto" or "cost overflow" not in str(error):
-                raise
-            answer = run_in_a_larger_unit(on, file, instance.name, options, progress)
-    return instance.tree(answer)
+
+    written = Written(instance.file, instance.name)
+    if resume is not None and isinstance(on, Fleet):
+        return instance.tree(run(on.as_submitted(resume, written)))
+    return instance.tree(_in_a_unit_that_fits(run, written, options))
 
 
 def submit(
@@ -126,8 +123,12 @@ def submit(
     """
     instance = Instance(graph, terminals, weight, prizes)
     options = {**_options(instance, time_limit, gap, round, verify), "priority": priority}
-    file, proof = instance.start(start) + instance.file, {"assurance": "certify"} if certify else {}
-    return (on or Fleet()).submit(file, instance.name, {**options, **proof})["job"]
+    head, proof, fleet = instance.start(start), {"assurance": "certify"} if certify else {}, on or Fleet()
+
+    def send(written: Written) -> Answer:
+        return fleet.submit(head + written.file, written.name, {**options, **proof})
+
+    return _in_a_unit_that_fits(send, Written(instance.file, instance.name), options)["job"]
 
 
 def collect(
@@ -146,15 +147,24 @@ def collect(
     It takes the graph, terminals, weight and prizes that were submitted, and refuses others.
     """
     instance, fleet = Instance(graph, terminals, weight, prizes), on or Fleet()
-    fleet.ensure_about(job, instance.file)
-    files = None if certificate is None else Certificate.begin(certificate, instance.file)
-    return instance.tree(fleet.follow(fleet.read(job), progress, files))
+    written = fleet.as_submitted(job, Written(instance.file, instance.name))
+    files = None if certificate is None else Certificate.begin(certificate, written.file)
+    return instance.tree(written.in_own_numbers(fleet.follow(fleet.read(job), progress, files)))
 
 
 def check(certificate: str | Path, *, on: Local | None = None) -> None:
     """Verifies a `certificate` folder with the checker, which does not trust the solver. Raises `GridwiseError` if
     it does not prove its answer."""
     (on or Local()).check(Certificate(Path(certificate)))
+
+
+def _in_a_unit_that_fits(run: Callable[[Written], Answer], written: Written, options: Mapping[str, float | str]) -> Answer:
+    try:
+        return run(written)
+    except GridwiseError as error:
+        if options.get("round") != "auto" or "cost overflow" not in str(error):
+            raise
+    return run(written.in_a_larger_unit())
 
 
 def _options(
