@@ -16,6 +16,8 @@ pub(crate) struct Durability {
     lost: BTreeMap<(JobId, Site), Time>,
     /// The machines that have stored a job since their disks were last damaged.
     holders: BTreeSet<(JobId, usize)>,
+    /// Those that hold it now, which a damaged one may.
+    intact: BTreeSet<(JobId, usize)>,
     pub saw_damage: bool,
 }
 
@@ -27,6 +29,7 @@ impl Durability {
             let copy = (world.machines[machine].id.site, stored.cost, stored.end.map(strength));
             self.copies.entry(job).or_default().insert(copy);
             self.holders.insert((job, machine));
+            self.intact.insert((job, machine));
         }
     }
 
@@ -39,8 +42,13 @@ impl Durability {
 
     pub fn damaged(&mut self, machine: usize, world: &World) {
         self.saw_damage = true;
-        for (job, _) in self.holders.extract_if(.., |&(_, holder)| holder == machine) {
-            self.lost.insert((job, world.machines[machine].id.site), world.now());
+        self.holders.retain(|&(_, holder)| holder != machine);
+        for &job in self.copies.keys() {
+            if held(machine, job, world).is_some() {
+                self.intact.insert((job, machine));
+            } else if self.intact.remove(&(job, machine)) {
+                self.lost.insert((job, world.machines[machine].id.site), world.now());
+            }
         }
     }
 

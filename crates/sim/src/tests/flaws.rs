@@ -2,9 +2,11 @@
 //!
 //! Those that many seeds provoke are in `tests/flaws.rs`.
 
+use super::copies::with_job;
 use super::memory::Nobody;
 use super::stage::job;
 use super::steady;
+use crate::checks::Checks;
 use crate::checks::Promise::{self, NeverWorse, NoEarlyEnd, NoSubtreeLost, Optimum};
 use crate::clients::Intent;
 use crate::dice::Dice;
@@ -13,7 +15,7 @@ use crate::run::Run;
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
 use crate::world::{Damage, Weather};
-use protocol::{JobOptions, Site};
+use protocol::{JobOptions, Key, Site};
 use search::flaws::{Flaw, plant};
 use search::synthetic::Synthetic;
 use std::time::Duration;
@@ -166,4 +168,22 @@ fn rule_7_voting_straight_after_a_boot() {
 #[test]
 fn rule_9_changing_keepers_without_a_quorum() {
     is_caught(Flaw::SealsWithoutQuorum, &[NeverWorse], wiped_beside_one_that_lags);
+}
+
+#[test]
+fn a_submission_is_excused_by_a_copy_that_was_lost_meanwhile_and_by_no_other_damage() {
+    let ((mut fleet, job), mut durability) = (with_job(1), Checks::default().durability);
+    fleet.world.crash(2, Damage::Wiped);
+    (0..2).for_each(|machine| durability.synced(machine, Key::File(job), &fleet.world));
+    let mut moments = Vec::new();
+    // The first spares the job, and the last finds nothing left of it.
+    for damage in [Damage::None, Damage::Wiped, Damage::Wiped] {
+        moments.push(fleet.world.now());
+        fleet.wait(1.0);
+        fleet.world.crash(0, damage);
+        durability.damaged(0, &fleet.world);
+        fleet.wait(1.0);
+    }
+    let passes = moments.into_iter().map(|sent| durability.submission(job, sent, &fleet.world).is_ok());
+    assert_eq!(Vec::from_iter(passes), [true, true, false]);
 }
