@@ -116,9 +116,11 @@ impl Disks {
     /// Only that beats a proof. If every keeper is heard, it is on their disks or on none.
     fn would_know_of_deletion(&self, epoch: &Epoch, present: &[Process], job: JobId) -> bool {
         self.leave_none_unheard(epoch, present)
-            || epoch.meets_every_quorum(|one| {
-                self.evidence(one, epoch, present, Some(job)) >= Evidence::Restarted
-            })
+            || self.sound_ones_meet_every_quorum(epoch, present, Some(job))
+    }
+
+    fn sound_ones_meet_every_quorum(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
+        epoch.meets_every_quorum(|keeper| self.evidence(keeper, epoch, present, job) >= Evidence::Restarted)
     }
 
     /// Whether a later epoch may have taken over, unknown to all but an outsider, from keepers that are now copies.
@@ -126,7 +128,7 @@ impl Disks {
         let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, None);
         self.silent_outsider.is_some()
             && epoch.keepers().iter().any(|keeper| evidence(keeper) == Evidence::Doubted)
-            && !epoch.meets_every_quorum(|keeper| evidence(keeper) >= Evidence::Restarted)
+            && !self.sound_ones_meet_every_quorum(epoch, present, None)
     }
 
     fn outvote_any_disk(&self, epoch: &Epoch, present: &[Process]) -> bool {
@@ -156,7 +158,7 @@ impl Disks {
         let may_be_a_clone = |keeper: &Process| evidence(keeper) == Evidence::Doubted && !is_in_place(keeper);
         let passes_over_an_original = epoch.keepers().iter().any(may_be_a_clone)
             && epoch.keepers().iter().any(is_sound)
-            && !epoch.meets_every_quorum(is_sound);
+            && !self.sound_ones_meet_every_quorum(epoch, present, job);
         self.leave_none_unheard(epoch, present)
             && !passes_over_an_original
             && !self.may_pass_over_a_move(epoch, present)
@@ -284,6 +286,21 @@ mod tests {
         }
         for sites in [["r", "w", ""], ["r", "s", "w"], ["c", "s", "w"], ["m", "c", "w"]] {
             assert!(!can_seal(sites, false), "{sites:?}");
+        }
+    }
+
+    #[test]
+    fn a_blackout_may_cost_a_site_if_each_of_the_others_has_two_keepers() {
+        for shape in 0..125 {
+            let [a, b, c] = [1, 5, 25].map(|digit| 1 + shape / digit % 5);
+            for lost in ["w", "-"] {
+                let sites = [lost.repeat(a), "r".repeat(b), "r".repeat(c)];
+                assert_eq!(
+                    can_seal(sites.each_ref().map(String::as_str), false),
+                    b > 1 && c > 1,
+                    "{sites:?}"
+                );
+            }
         }
     }
 

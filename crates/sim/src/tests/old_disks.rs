@@ -252,6 +252,20 @@ fn an_empty_machine_at_the_address_of_a_holder_that_has_moved_does_not_stand_for
 }
 
 #[test]
+fn nor_does_its_backup_at_that_address() {
+    known::fails("a-backup-at-a-moved-keepers-address", "taken back", || {
+        a_holder_that_is_cut_off_is_waited_for(|fleet, backups, job| {
+            fleet.world.crash(0, Damage::None);
+            fleet.world.relocate(&[0, 3], true);
+            for (machine, backup) in [3, 1].into_iter().zip(backups) {
+                roll_back(fleet, machine, job, backup);
+                mark_as_copy(fleet, machine);
+            }
+        })
+    });
+}
+
+#[test]
 fn two_snapshots_take_no_answer_back() {
     known::fails("two-snapshots-take-an-answer-back", "Running", || a_cancel_is_not_taken_back(2, roll_back));
 }
