@@ -198,7 +198,7 @@ pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) 
     !mine.is_forgotten()
         && ((has_file && !job.file.is_held() && job.fit.can_fetch(job.spec.file))
             || (plan.is_some_and(|plan| Some(plan.id) != my_plan) && job.plans.missing().is_some())
-            || kept.is_some_and(|theirs| !job.is_running() && job.kept.could_gain_from(theirs))
+            || kept.is_some_and(|it| !job.is_running() && job.kept.could_gain_from(it) && !job.declines(it))
             || ended.is_some_and(|theirs| !mine.covers(theirs) && can_verify(theirs)))
 }
 

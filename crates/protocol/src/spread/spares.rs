@@ -3,7 +3,7 @@
 
 use crate::overlay::Overlay;
 use crate::truth::{Fit, Job};
-use crate::{Mib, PeerId};
+use crate::{BlobId, Mib, PeerId};
 use std::collections::BTreeSet;
 
 /// The cache holds it like any plan that no work needs.
@@ -11,16 +11,24 @@ pub fn is_wanted(job: &Job, overlay: &Overlay) -> bool {
     !overlay.is_leaf() && !two_suit(job, overlay)
 }
 
-/// In two sites, if there are two.
 pub fn two_suit(job: &Job, overlay: &Overlay) -> bool {
-    let suits = |memory| job.fit.suits_peers_of(memory);
-    let sites = |peers: Vec<PeerId>| BTreeSet::from_iter(peers.iter().map(|peer| peer.site)).len().min(2);
-    let suited = gateways_with(suits, overlay);
-    suited.len() > 1 && sites(suited) == sites(overlay.gateways().collect())
+    two_sites_have(|memory| job.fit.suits_peers_of(memory), overlay)
 }
 
-pub fn two_can_fetch(job: &Job, overlay: &Overlay) -> bool {
-    gateways_with(|memory| Fit::fetches(memory, job.spec.file), overlay).len() > 1
+/// The job's file, or a plan of it.
+pub fn two_can_fetch(job: &Job, blob: BlobId, overlay: &Overlay) -> bool {
+    let fetches = |memory| Fit::fetches(memory, blob);
+    match blob == job.spec.file {
+        true => gateways_with(fetches, overlay).len() > 1,
+        false => two_sites_have(|memory| fetches(memory) || job.fit.suits_peers_of(memory), overlay),
+    }
+}
+
+/// Two gateways of one site will do if there is no other.
+fn two_sites_have(is_enough: impl Fn(Mib) -> bool, overlay: &Overlay) -> bool {
+    let sites = |peers: Vec<PeerId>| BTreeSet::from_iter(peers.iter().map(|peer| peer.site)).len().min(2);
+    let suited = gateways_with(is_enough, overlay);
+    suited.len() > 1 && sites(suited) == sites(overlay.gateways().collect())
 }
 
 /// The gateways are the largest peers.

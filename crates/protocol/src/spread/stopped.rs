@@ -3,6 +3,7 @@
 //! The catalog finds where neighbours differ, and this only fetches. A peer whose neighbour's summary shows another
 //! fingerprint reads its own copy, merges the neighbour's, and writes the result.
 //! So the last seconds of work, both sides of a partition and a wiped disk all end in one copy, and then nothing is sent.
+//! A peer that had no room for the plan while the job ran does without it now too.
 
 use super::Files;
 use crate::base::message::{Body, KeptOffer};
@@ -34,6 +35,9 @@ impl Stopped {
         out: &Outbox,
     ) {
         job.kept.on_offer(offer);
+        if job.declines(offer) {
+            return;
+        }
         if job.kept.wanted_plan() == Some(offer.plan.id) {
             files.fetch_plan(from, job.id, offer.plan.id, out);
             job.kept.await_plan(out);

@@ -81,6 +81,22 @@ fn a_checkpoint_holds_all_the_outputs_that_are_kept_and_fits_a_message() {
 }
 
 #[test]
+fn so_does_a_draft_that_is_full_of_outputs_of_any_size() {
+    use crate::base::message::Body;
+    use crate::base::snapshot::PlanOffer;
+    for bytes in [0, 128, 16 << 10, MOST_KEPT_OUTPUTS - weight(&Output::default())] {
+        let mut draft = super::Search::of_draft(PlanOffer::draft(crate::BlobId::of(&[]), None), [].into());
+        for kind in 0..=MOST_KEPT_OUTPUTS / weight(&vec![0; bytes].into()) {
+            let task = search::tasks::Task::new(&kind.to_string(), Vec::new()).name();
+            draft.add_output(task, vec![0; bytes].into(), None);
+        }
+        let body = Body::Kept(crate::Digest([0; 16]), draft.snapshot());
+        let length = crate::base::outbox::Outbox::for_test(0, 0).encode(&body).len();
+        assert!((1 << 20..MOST_KEPT_OUTPUTS + 1024).contains(&length), "{length} with outputs of {bytes}");
+    }
+}
+
+#[test]
 fn all_outputs_since_a_draft_are_saved() {
     let mut outputs = Outputs::default();
     for kind in ["a", "b", "c"] {

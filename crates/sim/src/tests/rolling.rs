@@ -174,6 +174,63 @@ fn a_plan_that_no_second_peer_can_hold_is_named() {
     assert_eq!(fleet.world.peer(0).unwrap().readiness(), Ok(()));
 }
 
+/// Three sites of one machine, of which so many have the memory for its plan.
+fn with_a_large_stopped_job(large: usize) -> (Stage, JobId) {
+    let mut fleet = start(3, 1, Some(large), vec![endless(40 << 20)]);
+    let job = fleet.submit_large(0);
+    fleet.wait(40.0);
+    assert!(matches!(fleet.ask(0, Request::Cancel { job }), Reply::Job(_)));
+    fleet.wait(60.0);
+    (fleet, job)
+}
+
+#[test]
+fn a_peer_with_no_room_for_a_plan_does_not_copy_it_once_its_job_has_stopped() {
+    for large in [1, 2] {
+        let (mut fleet, job) = with_a_large_stopped_job(large);
+        assert_eq!(fleet.have_stored(&[0, 1, 2], Key::Plan(job)), large, "a small peer has fetched it");
+        let readiness = |fleet: &Stage| fleet.world.peer(2).unwrap().readiness();
+        assert_eq!(readiness(&fleet), if large == 1 { Err(NotReady::NoRoom(job)) } else { Ok(()) });
+        let Reply::Inventory(inventory) = fleet.ask(2, Request::Inventory(Vec::new())) else { panic!() };
+        assert_eq!(inventory.hazards(|one| one.peer.site == 0, None).is_empty(), large == 2);
+
+        // The search goes on from the large ones' copy, whoever is asked.
+        let reply = fleet.ask(2, Request::Resume { job, time_limit: Some(Duration::ZERO), gap_ppm: None });
+        let Reply::Job(successor) = reply else { panic!("{reply:?}") };
+        fleet.wait(30.0);
+        assert_eq!(fleet.have_stored(&[0, 1, 2], Key::Plan(successor.job)), large);
+        for job in [job, successor.job] {
+            assert!(matches!(fleet.ask(2, Request::Forget { job }), Reply::Job(_)));
+        }
+        fleet.wait(15.0);
+        assert_eq!(readiness(&fleet), Ok(()));
+    }
+}
+
+#[test]
+fn it_copies_that_plan_once_it_has_the_room() {
+    let (mut fleet, job) = with_a_large_stopped_job(1);
+    fleet.world.crash(1, Damage::None);
+    fleet.world.machines[1].memory = 2 * SMALL;
+    fleet.world.boot(1);
+    fleet.await_all_but(0);
+    assert_eq!(fleet.have_stored(&[1], Key::Plan(job)), 1);
+}
+
+#[test]
+fn a_peer_that_has_lost_the_room_for_a_stopped_jobs_plan_leaves_it_on_its_disk() {
+    let (mut fleet, job) = with_a_large_stopped_job(3);
+    fleet.world.crash(2, Damage::None);
+    fleet.world.machines[2].memory = SMALL;
+    fleet.world.machines[2].disk.stalled =
+        Some((Key::Plan(job), fleet.world.now() + Duration::from_secs(50)));
+    fleet.world.boot(2);
+    fleet.wait(30.0);
+    known::fails("a-shrunken-peer-reads-a-stopped-jobs-plan", "waits for that read", || {
+        assert_eq!(fleet.world.peer(2).unwrap().readiness(), Ok(()), "it waits for that read")
+    });
+}
+
 #[test]
 fn a_link_that_the_other_end_has_given_up_does_not_keep_a_peer_from_being_ready() {
     let mut fleet = start(1, 5, None, vec![endless(0)]);

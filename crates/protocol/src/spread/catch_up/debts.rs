@@ -169,8 +169,8 @@ impl Account {
         {
             owed.reach.pop_first();
         }
-        while let Some(&job) = owed.too_large.first()
-            && (overlay.is_leaf() || jobs.get(job).is_none_or(|job| two_can_fetch(job, overlay)))
+        while let Some(&(job, blob)) = owed.too_large.first()
+            && (overlay.is_leaf() || jobs.get(job).is_none_or(|job| two_can_fetch(job, blob, overlay)))
         {
             owed.too_large.pop_first();
         }
@@ -189,9 +189,10 @@ impl Account {
 fn why(owed: &Outcome, jobs: &Jobs) -> NotReady {
     let has_no_room = |job: &Job| !job.fit.suits_peers_like_this() && !job.plans.is_awaited();
     let is_declined = |&job: &JobId| jobs.get(job).is_some_and(has_no_room);
-    let mut all = owed.lacking.iter().chain(owed.reach.keys()).chain(&owed.too_large).copied();
+    let too_large = Vec::from_iter(owed.too_large.iter().map(|&(job, _)| job));
+    let mut all = owed.lacking.iter().chain(owed.reach.keys()).chain(&too_large).copied();
     match all.next() {
-        Some(job) if !owed.lacking.contains(&job) && (owed.too_large.contains(&job) || is_declined(&job)) => {
+        Some(job) if !owed.lacking.contains(&job) && (too_large.contains(&job) || is_declined(&job)) => {
             NotReady::NoRoom(job)
         }
         Some(first) => NotReady::Lacking { first, others: owed.lacking.len().saturating_sub(1) },

@@ -12,7 +12,7 @@ use crate::overlay::Overlay;
 use crate::spread::Spread;
 use crate::spread::catalog::{Catalog, lacks};
 use crate::truth::{Jobs, Search};
-use crate::{JobId, PeerId, Time};
+use crate::{BlobId, JobId, PeerId, Time};
 use rand::Rng;
 use search::mix;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,8 +24,8 @@ pub struct Outcome {
     pub source: Source,
     /// The jobs of which it had more than this peer, plans apart.
     pub lacking: BTreeSet<JobId>,
-    /// Those whose files it had, and this peer has no memory to fetch.
-    pub too_large: BTreeSet<JobId>,
+    /// The files and stopped jobs' plans that it had, and this peer has no memory to fetch.
+    pub too_large: BTreeSet<(JobId, BlobId)>,
     /// How far its running jobs had got.
     pub reach: BTreeMap<JobId, Reach>,
     /// Otherwise that names only the plans that differ, with no nodes.
@@ -39,7 +39,7 @@ impl Outcome {
     pub fn narrow_to(&mut self, first: &Self) {
         (self.began, self.has_searches) = (first.began, first.has_searches);
         self.lacking.retain(|job| first.lacking.contains(job));
-        self.too_large.retain(|job| first.too_large.contains(job));
+        self.too_large.retain(|blob| first.too_large.contains(blob));
         self.reach.retain(|job, reach| first.reach.get(job).inspect(|&&it| *reach = reach.min(it)).is_some());
     }
 }
@@ -146,8 +146,11 @@ impl Passes {
                 .extend(jobs.get(job).filter(|mine| withheld::misses_forgetting(mine, state)).map(|_| job));
             match jobs.get(job) {
                 Some(mine) if !lacks(mine, JobState { plan: None, ..state }) => {
-                    let is_wanted = state.has_file && !mine.verdict().mark().is_forgotten();
-                    too_large.extend((is_wanted && !mine.file.is_held()).then_some(job));
+                    let file = (state.has_file && !mine.file.is_held()).then_some(mine.spec.file);
+                    let plan = state.kept.filter(|&kept| mine.declines(kept)).map(|kept| kept.plan.id);
+                    if !mine.verdict().mark().is_forgotten() {
+                        too_large.extend(file.into_iter().chain(plan).map(|blob| (job, blob)));
+                    }
                 }
                 _ => lacking.push(job),
             }

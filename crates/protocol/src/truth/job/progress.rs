@@ -2,6 +2,7 @@
 
 use super::Job;
 use crate::base::activity::Activity;
+use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::{PlanOffer, Snapshot};
 use crate::base::verdict::Verdict;
@@ -26,6 +27,11 @@ impl Job {
     /// The greatest plan or draft that can be fetched from here.
     pub fn offer(&self) -> Option<PlanOffer> {
         self.plans.unopened().filter(|_| self.file.is_held()).or(self.offered().map(Search::offer))
+    }
+
+    /// Whether a neighbour keeps progress of it that this peer lacks, and has no memory to copy.
+    pub fn declines(&self, theirs: KeptOffer) -> bool {
+        self.kept.could_gain_from(theirs) && !self.fit.has_room_for_plan(theirs.plan.id)
     }
 
     pub fn plan(&self) -> Option<Digest> {
