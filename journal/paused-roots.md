@@ -21,7 +21,7 @@ A pass of an endgame pauses once it has added a third to the work of its process
 
 **What it costs.** A draft of `leipzig-drops` has 11 to 15 MB, and one of the mesh in the bug's page 9 to 12 MB, where it had 2.
 
-**What is not saved.** One run of gradient steps, one split in an endgame, the search for trees after one round or pass, one reduction, a dynamic program, a short search below the root, and the checker's replay of probing.
+**What is not saved.** One run of gradient steps, one round of the leaves that an endgame is tightening, the search for trees after one round or pass, one reduction, a dynamic program, a short search below the root, and the checker's replay of probing.
 A life must outlast reading the file and the draft, one of those, and the write. [That is open](bugs/one-long-step-begins-again.md).
 
 ## What the tests catch
@@ -36,5 +36,6 @@ Each flaw was planted by itself.
 | A resumed endgame does not pay its searches | Neither test of a saved endgame, until `an_endgame_that_is_saved_after_each_pass_...` was made to compare the gaps |
 | A paused visit begins again | `an_endgame_that_dies_at_every_pause_...` |
 | A paused visit's rows lose their names | `equal_rows_of_a_place_keep_their_own_names` |
-| A bound is shown before it is saved | `a_crash_takes_back_no_tree_or_bound_that_was_shown`. That `solve` saves a draft at once has no test of its own |
+| A bound is shown before it is saved | `a_crash_takes_back_no_tree_or_bound_that_was_shown` |
+| `solve` saves a draft only when another save is due | Not planted. `a_new_draft_or_plan_is_saved_before_any_other_save_is_due` is for that |
 | A presolve never lends its machine, or always | `a_shared_presolve_gets_its_users_half_...`, or `a_batch_of_presolves_keeps_its_users_half_...` |

@@ -7,18 +7,27 @@ Class 2. Open. It is what is left of [deaths that kept a map from ending](deaths
 **Cause.** A draft is made only [between steps](../paused-roots.md), and a life must outlast reading the file and the draft, one step, and the write.
 
 **Fix, in part.** The steps are shorter.
-- A pass of an endgame pauses between any two splits or leaves, and before its search for trees. A draft holds its finished places, the leaves of the others, and the rivals that wait to be searched (`endgame/pass.rs`).
+- A pass of an endgame pauses between any two rounds of a leaf's LP, within a split too, and before its search for trees. A draft holds its finished places, the leaves of the others with the sides that they are trying, and the rivals that wait to be searched (`endgame/pass.rs`).
 - A presolve that takes a root over makes a draft after its first turn. Without that, a short step was lost in every life with the long one that followed it.
 - A checkpoint holds all the outputs that a peer keeps, which is 31 MiB, where it held 8.
 
-**What is left.** One split with the LPs of both its sides, one search for trees, one run of gradient steps, and the outputs beyond 31 MiB between two drafts.
-A test build on a busy machine, killed after every 3.6 s of processor time, proved Aachen in its 21st life. With 3 s it came through several passes in 36 lives, and then stood at a gap of 0.06%.
+**What is left.** One round of the root or of a split's two sides, one search for trees, and the outputs beyond 31 MiB between two drafts.
+
+Test builds on a busy machine took Aachen over after the third pass of its endgame, and were killed after so much processor time:
+
+| Lives of | A split is one step | It pauses between rounds |
+|---|---|---|
+| 3 s | Proved in the 12th life | Proved in the 13th |
+| 2 s | No draft in lives 21 to 40 | Proved in life 72 |
+
+From the start, with lives of 3 s, the first stood at a gap of 0.06% in one run, and took 13 and 32 lives in two others. The second took 39.
+A life that short saves only its first turn, since the next draft waits for about a second's work.
 
 **Tried.** A limit of 0.4 s of work on each visit to a place. It was not kept: a short visit counts as an idle one, and a few of those end the endgame.
 
-**Not tried.** To save the sides of a split between their rounds. To store outputs as records of their own.
+**Not tried.** To save a search for trees. To store outputs as records of their own.
 
-**Test.** steiner: `a_pass_of_an_endgame_pauses_when_a_save_is_due`, `an_endgame_that_dies_at_every_pause_closes_as_many_roots_with_little_more_work`, `a_root_that_is_taken_over_is_saved_after_its_first_turn`.
-protocol: `a_checkpoint_holds_all_the_outputs_that_are_kept_and_fits_a_message`. The expected failure is `all_outputs_since_a_draft_are_saved`.
+**Test.** steiner: `a_pass_of_an_endgame_pauses_when_a_save_is_due`, `an_endgame_pauses_between_the_rounds_of_a_split`, `an_endgame_that_dies_at_every_pause_closes_as_many_roots_with_little_more_work`, `a_root_that_is_taken_over_is_saved_after_its_first_turn`.
+cli: `a_new_draft_or_plan_is_saved_before_any_other_save_is_due`. protocol: `a_checkpoint_holds_all_the_outputs_that_are_kept_and_fits_a_message`. The expected failure is `all_outputs_since_a_draft_are_saved`.
 
-**Cost.** A draft within one of Aachen's passes is up to 1 MB larger, each takeover makes one more, and a checkpoint may be 23 MiB larger. At a pause a pass's threads wait for the longest step. That was not timed.
+**Cost.** A draft within one of Aachen's passes is up to 2 MB larger, each takeover makes one more, and a checkpoint may be 23 MiB larger. At a pause a pass's threads wait for the longest round. That was not timed.

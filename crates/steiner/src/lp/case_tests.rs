@@ -187,6 +187,26 @@ fn a_pass_of_an_endgame_pauses_when_a_save_is_due() {
     assert!(2 * least < whole, "a pass is one step");
 }
 
+/// These passes take 44 steps that each split or tighten a leaf, and a step has two rounds or more.
+#[test]
+fn an_endgame_pauses_between_the_rounds_of_a_split() {
+    let mut pauses = 0;
+    for seed in 0..3 {
+        let (graph, tree) = hard_places(seed);
+        let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(1);
+        let mut relaxation = CutLp::new(Digraph::new(&graph, 0), true, effort);
+        (0..12).for_each(|_| relaxation.improve(effort));
+        let (mut endgame, dearest) = (Endgame::new(&relaxation), tree.cost - 1);
+        endgame.aim_at(&graph, &tree);
+        while endgame.is_in_a_pass() || !endgame.is_over(dearest) {
+            let (life, has_begun) = (&mut Effort::new(1, &|| false).on_threads(1), endgame.is_in_a_pass());
+            endgame.pass(dearest, life);
+            pauses += u32::from(has_begun && endgame.is_in_a_pass());
+        }
+    }
+    assert!(pauses > 2 * 44, "it paused only {pauses} times");
+}
+
 #[test]
 fn an_endgame_that_dies_at_every_pause_closes_as_many_roots_with_little_more_work() {
     // The roots that the checker sees closed, the passes, the lives and all their work.

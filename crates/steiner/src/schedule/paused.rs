@@ -9,6 +9,9 @@ use crate::tuning::PAUSED_ROOT_COMPRESSION;
 use search::Cost;
 use serde::{Deserialize, Serialize};
 
+/// Raised when a root is saved otherwise within one release.
+const LAYOUT: u8 = 1;
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct PausedRoot {
     /// It holds only the trees that cost less.
@@ -36,7 +39,7 @@ impl PausedRoot {
 
 fn seal(Part { graph, settings, .. }: &Part, body: &[u8]) -> Option<[u8; blake3::OUT_LEN]> {
     let subject = (graph.vertex_count(), graph.edges(), graph.terminals(), Vec::from_iter(graph.roles()));
-    let subject = postcard::to_stdvec(&(env!("CARGO_PKG_VERSION"), settings, subject)).ok()?;
+    let subject = postcard::to_stdvec(&(env!("CARGO_PKG_VERSION"), LAYOUT, settings, subject)).ok()?;
     Some(blake3::Hasher::new().update(&subject).update(body).finalize().into())
 }
 

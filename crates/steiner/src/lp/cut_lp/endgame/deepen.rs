@@ -3,7 +3,8 @@
 //! Each side of a split gets one thread, since a small LP gains little from more. Where there are more threads than
 //! leaves, a leaf tries several vertices, and keeps the best.
 
-use super::tips::{Goal, State, Tip};
+use super::quota::Quota;
+use super::tips::{Goal, Tip};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cases::Case;
@@ -14,6 +15,8 @@ use crate::tuning::{
 /// How far a visit has come.
 #[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub(super) struct Deepening {
+    /// Of a place with one leaf, before that is tightened.
+    first_gap: Option<f64>,
     has_begun: bool,
     /// The work of its splits, and how many of them were in vain.
     spent: u64,
@@ -21,75 +24,93 @@ pub(super) struct Deepening {
 }
 
 impl Deepening {
-    /// Tightens or splits some leaves. Says whether the visit goes on.
-    pub fn step(&mut self, tips: &mut Case<Tip>, goal: Goal, effort: &mut Effort) -> bool {
-        if !std::mem::replace(&mut self.has_begun, true)
+    /// Tightens or splits some leaves, or goes on with those at which it has paused. Says whether the visit goes on.
+    pub fn step(&mut self, tips: &mut Case<Tip>, goal: Goal, quota: &Quota, effort: &mut Effort) -> bool {
+        if !self.has_begun
             && let Case::Leaf(tip) = tips
         {
-            let before = tip.gap;
-            tip.tighten(goal, effort);
-            return tip.gap >= PLACE_WELL_SERVED * before;
+            let before = *self.first_gap.get_or_insert(tip.gap);
+            tip.tighten(goal, quota, effort);
+            self.has_begun = !tip.is_loose();
+            return tip.is_loose() || tip.gap >= PLACE_WELL_SERVED * before;
         }
+        self.has_begun = true;
         let (room, mut open) = (CASES_MOST_LEAVES.saturating_sub(tips.leaves().len()), vec![]);
         gather(tips, goal, &mut open);
         open.sort_by(|a, b| tip(b).urgency().total_cmp(&tip(a).urgency()));
-        let is_loose = |leaf: &Case<Tip>| matches!(tip(leaf).state, State::Loose(_));
-        let Some(worst) = open.first() else { return false };
-        if is_loose(worst) {
-            let loose = open.into_iter().filter(|leaf| is_loose(leaf)).take(effort.threads());
-            effort.share(loose, |leaf, effort| tip_mut(leaf).tighten(goal, effort));
-            return true;
-        } else if self.spent >= goal.budget
-            || self.failures >= CASES_MOST_FAILURES
-            || tip(worst).depth >= CASES_MOST_DEPTH
-        {
-            return false;
+        let has_paused = |tip: &Tip| tip.tightening.is_some() || !tip.trials.is_empty();
+        if open.iter().any(|leaf| has_paused(tip(leaf))) {
+            open.retain(|leaf| has_paused(tip(leaf)));
         }
-        let (least, tries) =
-            (tip(worst).urgency() / 3.0, (effort.threads() / 2).clamp(1, CASES_MOST_TRIES_AT_ONCE));
-        let is_due =
-            |tip: &Tip| tip.urgency() >= least && tip.gap > goal.much && tip.depth < CASES_MOST_DEPTH;
-        open.retain(|leaf| !is_loose(leaf) && is_due(tip(leaf)));
-        open.truncate(tries.min(room));
+        let Some(worst) = open.first().map(|leaf| tip(leaf)) else { return false };
+        if worst.is_loose() {
+            let loose = open.into_iter().filter(|leaf| tip(leaf).is_loose()).take(effort.threads());
+            effort.share(loose, |leaf, effort| tip_mut(leaf).tighten(goal, quota, effort));
+            return true;
+        }
+        let tries = (effort.threads() / 2).clamp(1, CASES_MOST_TRIES_AT_ONCE);
+        if worst.trials.is_empty() {
+            if self.spent >= goal.budget
+                || self.failures >= CASES_MOST_FAILURES
+                || worst.depth >= CASES_MOST_DEPTH
+            {
+                return false;
+            }
+            let least = worst.urgency() / 3.0;
+            let is_due =
+                |tip: &Tip| tip.urgency() >= least && tip.gap > goal.much && tip.depth < CASES_MOST_DEPTH;
+            open.retain(|leaf| !tip(leaf).is_loose() && is_due(tip(leaf)));
+            open.truncate(tries.min(room));
+            if !begin_trials(&mut open, tries, effort) {
+                return false;
+            }
+        }
         let before = effort.spent();
-        let Some(has_split) = split(open, tries, goal, effort) else { return false };
+        effort.share(loose_sides(&mut open), |side, effort| side.tighten(goal, quota, effort));
         self.spent += (effort.spent() - before) / tries as u64;
-        self.failures += u32::from(!has_split);
+        if loose_sides(&mut open).is_empty() {
+            let has_split = Vec::from_iter(open.into_iter().map(|leaf| split(leaf, goal)));
+            self.failures += u32::from(!has_split[0]);
+        }
         true
     }
 }
 
-/// Shares so many `tries` among the leaves, and says whether the first has been split. `None` if it has none to make.
-fn split(mut leaves: Vec<&mut Case<Tip>>, tries: usize, goal: Goal, effort: &mut Effort) -> Option<bool> {
+/// Shares so many `tries` among the leaves, unless the first has none to make.
+fn begin_trials(leaves: &mut [&mut Case<Tip>], tries: usize, effort: &mut Effort) -> bool {
     let count = leaves.len();
     let candidates = effort.share(leaves.iter().enumerate(), |(index, leaf), _| {
         let vertices = tip(leaf).relaxation.most_at_stake(&tip(leaf).tried, (tries - index).div_ceil(count));
         Vec::from_iter(vertices.into_iter().map(|vertex| (index, vertex)))
     });
-    candidates.first()?.first()?;
-    let candidates = candidates.concat();
-    let sides = candidates.iter().flat_map(|&candidate| [(candidate, false), (candidate, true)]);
-    let sides = effort
-        .share(sides, |((index, vertex), with), effort| tip(leaves[index]).side(vertex, with, goal, effort));
-    let (mut sides, mut best) =
-        (sides.into_iter(), Vec::from_iter((0..count).map(|_| None::<(f64, Vertex, _)>)));
-    for (index, vertex) in candidates {
-        let (sides, tip) = ([sides.next()?, sides.next()?], tip_mut(leaves[index]));
+    if candidates.first().is_none_or(Vec::is_empty) {
+        return false;
+    }
+    let trials = effort.share(candidates.concat(), |(index, vertex), _| {
+        (index, (vertex, [false, true].map(|with| tip(leaves[index]).side(vertex, with))))
+    });
+    trials.into_iter().for_each(|(index, trial)| tip_mut(leaves[index]).trials.push(trial));
+    true
+}
+
+fn loose_sides<'a>(leaves: &'a mut [&mut Case<Tip>]) -> Vec<&'a mut Tip> {
+    let trials = leaves.iter_mut().flat_map(|leaf| &mut tip_mut(leaf).trials);
+    trials.flat_map(|trial| &mut trial.1).filter(|side| side.is_loose()).collect()
+}
+
+/// By the best of its trials, if any has gained enough.
+fn split(leaf: &mut Case<Tip>, goal: Goal) -> bool {
+    let (tip, mut best) = (tip_mut(leaf), None::<(f64, Vertex, _)>);
+    for (vertex, sides) in std::mem::take(&mut tip.trials) {
         match tip.merit(&sides, goal) {
-            Some(merit) if best[index].as_ref().is_none_or(|best| best.0 < merit) => {
-                best[index] = Some((merit, vertex, sides))
+            Some(merit) if best.as_ref().is_none_or(|best| best.0 < merit) => {
+                best = Some((merit, vertex, sides))
             }
             Some(_) => {}
             None => tip.give_up(vertex, &sides),
         }
     }
-    let has_split = best[0].is_some();
-    for (leaf, (_, vertex, sides)) in
-        leaves.into_iter().zip(best).filter_map(|(leaf, best)| Some((leaf, best?)))
-    {
-        *leaf = Case::Split(vertex, sides.map(Case::Leaf).into());
-    }
-    Some(has_split)
+    best.map(|(_, vertex, sides)| *leaf = Case::Split(vertex, sides.map(Case::Leaf).into())).is_some()
 }
 
 /// The leaves that are still open.

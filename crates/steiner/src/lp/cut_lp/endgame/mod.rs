@@ -10,6 +10,7 @@ mod paused;
 mod paused_tips;
 mod plan;
 mod polish;
+mod quota;
 mod small;
 mod stakes;
 mod survey;

@@ -1,15 +1,15 @@
-//! One visit to each place. It can pause between any two steps of a visit, and be saved there.
+//! One visit to each place. It can pause between any two rounds of a leaf's LP, and be saved there.
 
 use super::deepen::Deepening;
 use super::paused_tips::PausedTips;
 use super::plan::{Place, Plan};
+use super::quota::Quota;
 use super::small::Small;
 use super::survey::Core;
 use super::tips::{Goal, Tip};
 use super::whole::{Outcome, Whole};
 use crate::effort::Effort;
 use crate::lp::cases::Case;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub(super) struct Pass {
     pub cores: Vec<Core>,
@@ -33,18 +33,6 @@ pub(super) enum Tips {
     Saved(Box<PausedTips>),
 }
 
-/// The work that all threads may do before they pause.
-struct Quota {
-    spent: AtomicU64,
-    most: u64,
-}
-
-impl Quota {
-    fn is_used_up_after(&self, work: u64) -> bool {
-        self.spent.fetch_add(work, Relaxed) + work >= self.most
-    }
-}
-
 impl Pass {
     pub fn new(cores: Vec<Core>, goal: Goal) -> Self {
         Self { visits: cores.iter().map(|_| Visit::Due).collect(), cores, goal }
@@ -53,8 +41,7 @@ impl Pass {
     /// Takes steps until they have used up the `quota`. Says whether all visits have ended.
     pub fn go_on(&mut self, whole: &Whole, quota: u64, effort: &mut Effort) -> bool {
         let (ledger, goal) = (whole.relaxation.ledger(), self.goal);
-        let (plan, quota) =
-            (Plan::new(whole, &ledger, self.cores.clone()), Quota { spent: 0.into(), most: quota });
+        let (plan, quota) = (Plan::new(whole, &ledger, self.cores.clone()), Quota::of(quota));
         let open = Vec::from_iter(plan.places.iter().zip(&mut self.visits).filter(|it| !it.1.has_ended()));
         let (threads, weight) =
             (effort.threads(), open.iter().map(|it| it.0).map(Place::weight).sum::<usize>());
@@ -63,7 +50,7 @@ impl Pass {
             let (stop, threads) =
                 (|| effort.interrupted(), (2 * threads * place.weight()).div_ceil(weight).min(threads));
             let own = &mut Effort::new(u64::MAX, &stop).on_threads(threads);
-            if !stop() && !quota.is_used_up_after(0) {
+            if !stop() && !quota.is_used_up() {
                 *visit =
                     std::mem::take(visit).go_on(Small::new(whole, &ledger, &plan, place), goal, &quota, own);
             }
@@ -90,14 +77,11 @@ impl Visit {
     fn go_on(self, mut small: Small, goal: Goal, quota: &Quota, effort: &mut Effort) -> Self {
         let (mut deepening, mut tips) =
             self.take_up(&mut small).unwrap_or_else(|| (Deepening::default(), small.begin_visit(effort)));
-        let mut counted = 0;
+        quota.spend(effort.spent());
         loop {
-            let goes_on = small.step(&mut tips, &mut deepening, goal, effort);
-            let pauses =
-                quota.is_used_up_after(effort.spent() - std::mem::replace(&mut counted, effort.spent()));
-            if !goes_on {
+            if !small.step(&mut tips, &mut deepening, goal, quota, effort) {
                 return Self::Ended(small.end_visit(tips, goal).into());
-            } else if pauses || effort.interrupted() {
+            } else if quota.is_used_up() || effort.interrupted() {
                 return Self::Begun(small.fingerprint(), deepening, Tips::Own(tips.into()));
             }
         }

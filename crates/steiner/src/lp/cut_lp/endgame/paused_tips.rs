@@ -1,10 +1,11 @@
 //! The leaves of a visit that is under way, as they are saved. They are in their place's own numbers.
 
-use super::tips::{State, Tip};
+use super::tips::{Rounds, State, Tip};
 use crate::graph::Vertex;
 use crate::lp::cases::Case;
 use crate::lp::cut_lp::CutLp;
 use crate::lp::cut_lp::paused::PausedLp;
+use crate::lp::row::Row;
 use crate::lp::row_table::RowTable;
 use serde::{Deserialize, Serialize};
 
@@ -22,17 +23,14 @@ struct PausedTip {
     tried: Vec<Vertex>,
     state: State,
     was_rival: bool,
+    tightening: Option<(PausedLp, Rounds)>,
+    trials: Vec<(Vertex, [PausedTip; 2])>,
 }
 
 impl PausedTips {
     pub fn new(tips: &Case<Tip>) -> Self {
         let mut table = RowTable::with_names();
-        let tips = tips.map(&mut vec![], &mut |tip, _| {
-            let Tip { gap, guess, state, was_rival, .. } = *tip;
-            let (relaxation, tried) =
-                (PausedLp::new(&tip.relaxation, &mut table), tip.tried.iter().copied().collect());
-            PausedTip { relaxation, gap, guess, tried, state, was_rival }
-        });
+        let tips = tips.map(&mut vec![], &mut |tip, _| PausedTip::new(tip, &mut table));
         Self { table, tips }
     }
 
@@ -40,11 +38,39 @@ impl PausedTips {
     pub fn resume(self, blank: &CutLp) -> Case<Tip> {
         let table = self.table.into_rows();
         self.tips.map(&mut vec![], &mut |tip, decisions| {
-            let (PausedTip { relaxation, gap, guess, tried, state, was_rival }, mut own) =
-                (tip.clone(), blank.clone());
+            let mut own = blank.clone();
             decisions.iter().for_each(|&(vertex, included)| own.decide(vertex, included));
-            let (relaxation, depth) = (relaxation.resume(own, &table), decisions.len() as u32);
-            Tip { relaxation, gap, guess, tried: tried.into_iter().collect(), depth, state, was_rival }
+            tip.clone().resume(own, decisions.len() as u32, &table)
         })
+    }
+}
+
+impl PausedTip {
+    fn new(tip: &Tip, table: &mut RowTable) -> Self {
+        let Tip { gap, guess, state, was_rival, .. } = *tip;
+        let (relaxation, tried) =
+            (PausedLp::new(&tip.relaxation, table), tip.tried.iter().copied().collect());
+        let tightening = tip.tightening.as_deref().map(|(own, rounds)| (PausedLp::new(own, table), *rounds));
+        let trial =
+            |(vertex, sides): &(Vertex, [Tip; 2])| (*vertex, sides.each_ref().map(|it| Self::new(it, table)));
+        let trials = tip.trials.iter().map(trial).collect();
+        Self { relaxation, gap, guess, tried, state, was_rival, tightening, trials }
+    }
+
+    /// `blank` has this leaf's decisions.
+    fn resume(self, blank: CutLp, depth: u32, table: &[Row]) -> Tip {
+        let Self { relaxation, gap, guess, tried, state, was_rival, tightening, trials } = self;
+        let trial = |(vertex, [without, with]): (Vertex, [Self; 2])| {
+            let side = |(side, included): (Self, bool)| {
+                let mut blank = blank.clone();
+                blank.decide(vertex, included);
+                side.resume(blank, depth + 1, table)
+            };
+            (vertex, [(without, false), (with, true)].map(side))
+        };
+        let trials = trials.into_iter().map(trial).collect();
+        let tightening = tightening.map(|(own, rounds)| (own.resume(blank.clone(), table), rounds).into());
+        let (relaxation, tried) = (relaxation.resume(blank, table), tried.into_iter().collect());
+        Tip { relaxation, gap, guess, tried, depth, state, was_rival, tightening, trials }
     }
 }

@@ -1,5 +1,6 @@
 //! The leaves of a place's search, each with an LP of its own.
 
+use super::quota::Quota;
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cut_lp::CutLp;
@@ -23,6 +24,18 @@ pub(super) struct Tip {
     pub state: State,
     /// Whether a better tree has been sought among its values.
     pub was_rival: bool,
+    /// If it has paused between two rounds: the LP of the last, which may have a worse bound, and how far they have come.
+    pub tightening: Option<Box<(CutLp, Rounds)>>,
+    /// The splits that are being tried, each with its side without the vertex first.
+    pub trials: Vec<(Vertex, [Tip; 2])>,
+}
+
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub(super) struct Rounds {
+    count: u32,
+    /// The least gap so far, and the last round's gap and guess.
+    least: f64,
+    last: [f64; 2],
 }
 
 #[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -48,7 +61,12 @@ impl Tip {
     pub fn new(relaxation: CutLp, depth: u32) -> Self {
         let ledger = relaxation.ledger();
         let ([gap, guess], state) = (ledger.gaps(), State::Loose(CASES_FEWEST_ROUNDS[1]));
-        Self { gap, guess, relaxation, tried: FxHashSet::default(), depth, state, was_rival: false }
+        let (tried, tightening, trials) = Default::default();
+        Self { gap, guess, relaxation, tried, depth, state, was_rival: false, tightening, trials }
+    }
+
+    pub fn is_loose(&self) -> bool {
+        matches!(self.state, State::Loose(_))
     }
 
     /// It goes by the LP's own gap, once that is known.
@@ -56,12 +74,10 @@ impl Tip {
         if self.state == State::Settled { self.guess } else { self.gap }
     }
 
-    pub fn side(&self, vertex: Vertex, included: bool, goal: Goal, effort: &mut Effort) -> Self {
+    pub fn side(&self, vertex: Vertex, included: bool) -> Self {
         let mut side = self.relaxation.clone();
         side.decide(vertex, included);
-        let mut side = Self::new(side, self.depth + 1);
-        side.tighten(goal, effort);
-        side
+        Self::new(side, self.depth + 1)
     }
 
     /// The product of what the `sides` gain, if either gains enough.
@@ -79,36 +95,43 @@ impl Tip {
         self.tried.extend(with.digraph.vertices().filter(goes_along).chain([vertex]));
     }
 
-    pub fn tighten(&mut self, goal: Goal, effort: &mut Effort) {
+    /// It stays loose if the `quota` is used up first, which is after one round at the soonest.
+    pub fn tighten(&mut self, goal: Goal, quota: &Quota, effort: &mut Effort) {
         let State::Loose(fewest) = self.state else { return };
-        let (mut own, mut least, [mut gap, mut guess]) =
-            (self.relaxation.clone(), self.gap, [self.gap, self.guess]);
-        self.state = State::Lagging;
-        for round in 1..=CASES_MOST_ROUNDS {
-            if self.gap <= goal.little || effort.interrupted() {
-                break;
+        let first = Rounds { count: 0, least: self.gap, last: [self.gap, self.guess] };
+        let (mut own, mut rounds) =
+            self.tightening.take().map_or_else(|| (self.relaxation.clone(), first), |paused| *paused);
+        let begun = rounds.count;
+        self.state = loop {
+            if rounds.count == CASES_MOST_ROUNDS || self.gap <= goal.little || effort.interrupted() {
+                break State::Lagging;
+            } else if rounds.count > begun && quota.is_used_up() {
+                self.tightening = Some((own, rounds).into());
+                return;
             }
-            let (scale, before) = (least / own.steps.typical_dual, guess);
+            let (Rounds { count, least, last: [gap, before] }, spent) = (rounds, effort.spent());
+            let scale = least / own.steps.typical_dual;
             own.creep = (PLACE_SCALED_CREEP * scale).min(own.creep).clamp(LEAST_CREEP, LP_SMALL_CREEP);
             let most = (PLACE_SCALED_DUAL_SHARE * scale).min(1.0);
             own.steps.dual_share = own.steps.dual_share.min(most).max(most / PLACE_DUAL_SHARE_RANGE);
-            own.wants_zero_half = own.allows_zero_half && guess > gap / 10.0;
+            own.wants_zero_half = own.allows_zero_half && before > gap / 10.0;
             own.improve(effort);
+            quota.spend(effort.spent() - spent);
             // A flow that is carried from sink to sink might use one up.
             own.rows.retain(|row| !row.arcs().iter().any(|&arc| own.digraph.is_stand_in(arc)));
             own.move_strays();
-            [gap, guess] = own.ledger().gaps();
-            least = least.min(gap);
+            let [gap, guess] = own.ledger().gaps();
+            let least = least.min(gap);
+            rounds = Rounds { count: count + 1, least, last: [gap, guess] };
             // New cuts first lower a bound.
             if gap <= least.max(1.5 * least) {
                 (self.gap, self.relaxation) = (gap, own.clone());
             }
             self.guess = guess.min(least);
-            if round >= fewest && guess > least / 2.0 && guess > CASES_ROUND_LEAVES * before {
-                self.state = State::Settled;
-                break;
+            if rounds.count >= fewest && guess > least / 2.0 && guess > CASES_ROUND_LEAVES * before {
+                break State::Settled;
             }
-        }
+        };
         self.relaxation.values = own.values;
     }
 }

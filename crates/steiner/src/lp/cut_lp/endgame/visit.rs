@@ -1,6 +1,7 @@
 //! Works on one place, and says what that changes in the whole.
 
 use super::deepen::Deepening;
+use super::quota::Quota;
 use super::small::Small;
 use super::tips::{Goal, State, Tip};
 use super::whole::{Doubt, Outcome, Search, Start};
@@ -48,13 +49,11 @@ impl Small<'_> {
         tips: &mut Case<Tip>,
         deepening: &mut Deepening,
         goal: Goal,
+        quota: &Quota,
         effort: &mut Effort,
     ) -> bool {
-        deepening.step(
-            tips,
-            Goal { budget: if self.may_split(goal) { goal.budget } else { 0 }, ..goal },
-            effort,
-        )
+        let budget = if self.may_split(goal) { goal.budget } else { 0 };
+        deepening.step(tips, Goal { budget, ..goal }, quota, effort)
     }
 
     pub fn end_visit(self, mut tips: Case<Tip>, goal: Goal) -> Outcome {
