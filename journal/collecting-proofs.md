@@ -30,6 +30,7 @@ cursors pass through what is covered (`search/gaps.rs`). Stealing, rescue and re
 One such job is not enough, since what other sites make of it must cross the slow links again. With six peers on three cores, and two sites wiped after bip42u was proved, the job brought 139 and 154 MB of the
 430 that were missing. Collecting took 35 and 36 s, against 28 and 29 s for the collector alone (d8bd21d, two runs each). So the collector now fetches from other sites only for as long as the fleet took to make
 those fragments, and then submits what is still missing. Each round brings at least its own site's share, and all together cost the fleet about three times the gaps.
+With more sites they would cost more, so [they end at twice the job](bugs/the-rounds-of-a-proofs-gaps-had-no-limit.md).
 
 `scenarios/certificate-gaps.toml` with bip42u, on 24 peers with a core each, three runs alternately:
 

@@ -80,7 +80,16 @@ async fn order(state: &Arc<State>, job: JobId) -> Outcome<Order> {
     let (instance, bytes_to_start) = (loaded.instance(), loaded.bytes_to_start());
     let is_idle = state.question(Question::FreeIfIdle).await?.is_some();
     let searcher = Searcher::new(state.library.clone(), caller::credential(), state.desk.threads, is_idle);
-    Ok(Order { job, took: view.elapsed, plan: view.last_plan, instance, bytes_to_start, fleet, searcher })
+    Ok(Order {
+        job,
+        took: view.elapsed,
+        nodes: view.nodes,
+        plan: view.last_plan,
+        instance,
+        bytes_to_start,
+        fleet,
+        searcher,
+    })
 }
 
 /// Download the certificate that this peer has collected

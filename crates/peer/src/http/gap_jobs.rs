@@ -129,6 +129,10 @@ impl Fleet for GapJobs {
         self.ask(Request::Status { job, seen: None }).is_ok_and(|view| !is_running(view))
     }
 
+    fn nodes_of(&self, job: JobId) -> Option<u64> {
+        self.ask(Request::Status { job, seen: None }).ok().map(|view| view.nodes)
+    }
+
     fn dismiss(&self, job: JobId) {
         if !self.runtime.block_on(dismiss(&self.state, job)) {
             self.runtime.spawn(dismiss_later(self.state.clone(), job));

@@ -1,6 +1,7 @@
 //! Gathers one job's fragments from the shelves of the fleet, and has the gaps filled.
 
 use super::entry::Entry;
+use super::rounds::Rounds;
 use super::searcher::Searcher;
 use super::shelf::{CHUNK_BYTES, Name, Question, Shelf};
 use crate::lock;
@@ -31,6 +32,7 @@ pub struct Order {
     pub plan: Option<Digest>,
     /// From its submission to its proof.
     pub took: Duration,
+    pub nodes: u64,
     pub instance: Arc<dyn Instance>,
     /// What its presolve takes before it can be stopped.
     pub bytes_to_start: u64,
@@ -46,6 +48,7 @@ pub trait Fleet: Send + Sync {
     /// Submits a job that does so. `None` if it is refused.
     fn search(&self, gaps: &Gaps) -> Option<JobId>;
     fn has_ended(&self, job: JobId) -> bool;
+    fn nodes_of(&self, job: JobId) -> Option<u64>;
     /// Cancels and forgets it.
     fn dismiss(&self, job: JobId);
 }
@@ -123,18 +126,23 @@ impl Collector<'_> {
         };
         let fetched = fetch(holdings, self.order.took)?;
         tracing::info!(%job, fetched, gaps = self.gaps(&*plan), "collected the proof");
+        let mut rounds = Rounds::for_a_job_of(self.order.nodes);
         // Each round brings at least what this site searched, which no slow link holds up.
         while self.wants_more(&ledgers)
             && searcher.room(bytes.len() as u64).is_ok()
             && let gaps = Gaps::of(&bytes, self.archive, &{ lock(&ledgers).clone() })
             && let (started, Some(helper)) = (Instant::now(), fleet.search(&gaps))
         {
-            let fetched = self.await_helper(helper, &plan, &ledgers).and_then(|()| {
-                if self.wants_more(&ledgers) { fetch(self.list(&[helper]), started.elapsed()) } else { Ok(0) }
+            let searched = self.await_helper(helper, &plan, &ledgers);
+            let nodes = fleet.nodes_of(helper).unwrap_or(0);
+            // What the fleet may not make again is worth any wait.
+            let patience = if rounds.may_repeat(nodes) { started.elapsed() } else { Duration::MAX };
+            let fetched = searched.and_then(|()| {
+                if self.wants_more(&ledgers) { fetch(self.list(&[helper]), patience) } else { Ok(0) }
             });
             fleet.dismiss(helper);
             let fetched = fetched?;
-            tracing::info!(%job, fetched, gaps = self.gaps(&*plan), "the fleet searched the proof's gaps");
+            tracing::info!(%job, fetched, nodes, gaps = self.gaps(&*plan), "the fleet searched the proof's gaps");
             if fetched == 0 {
                 break;
             }

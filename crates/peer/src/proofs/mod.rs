@@ -7,6 +7,7 @@ mod collect;
 mod desk;
 mod entry;
 mod reserve;
+mod rounds;
 mod searcher;
 mod shelf;
 
