@@ -8,7 +8,7 @@ Class 4. Fixed. Found by the outside test of the fixes to memory.
 
 **Fix.** Under a limit on addresses, every command has only as many heaps as fit a sixteenth of it, and the budget leaves those out (`peer/src/budget.rs`).
 
-**Test.** The end-to-end `a_peer_of_many_threads_under_a_limit_on_addresses_proves_a_job_that_fits`. Without the fix it failed in one of two runs.
+**Test.** The end-to-end `a_peer_of_many_threads_under_a_limit_on_addresses_proves_a_job_that_fits`. On a build from before the fix it fails in three runs of three.
 Its 20 s are of the processor, and the job takes 2. As 20 s of the clock, they ran out once, with eight busy threads a core.
 
 **Cost.** Under such a limit threads share heaps: five at 8 GiB. There a peer has 25 threads and 3840M, where it had 27 and 4096M.

@@ -13,4 +13,7 @@ Class 4. Open.
 - *Bytes for each copy* can be asked only of a new format, and a forger would write the old one.
 - *Clauses that share their members* would stop this forgery. But `Shorten` can take members from some copies and not from others, and every rule that reads a vertex's clauses would have to change.
 
+**Tried.** To find a limit that no certificate of 0.4 reaches. There is none in proportion to the file: on a town of 7,600 edges, where one site has drops to 450 dead ends, 0.4 wrote an honest certificate in 142 s.
+`check` passes it in 5.3 s, where with 100 dead ends it takes 0.04 s. So only shared members can mend this.
+
 **Test.** `dead_ends_that_are_folded_leave_no_copies_of_a_wide_clause`, an expected failure.
