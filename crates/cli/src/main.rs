@@ -14,6 +14,7 @@ mod input;
 mod keys;
 mod layers;
 mod logging;
+mod no_threads;
 mod output;
 mod plan_files;
 mod progress;
@@ -50,7 +51,7 @@ struct Cli {
 fn main() -> ExitCode {
     peer::fit_heaps_to_addresses();
     peer::serve_if_child();
-    let exit = run().unwrap_or_else(|error| {
+    let exit = no_threads::as_an_error(run).unwrap_or_else(|error| {
         // A reader such as `head` has seen enough.
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
             eprintln!("error: {error:#}");

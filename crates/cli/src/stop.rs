@@ -1,9 +1,9 @@
 //! What stops a command that searches on this machine: its time limit, a signal, or a lack of memory. It ends within a second.
 
 use anyhow::{Context, Result};
-use api::Status;
+use api::{ErrorKind, Status};
 use rustix::time::{ClockId, clock_gettime};
-use search::{Failure, WORKER_STACK_BYTES};
+use search::{Failure, NO_THREAD, WORKER_STACK_BYTES};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -135,7 +135,8 @@ impl Stop {
         let (sender, result) = channel();
         std::thread::Builder::new()
             .stack_size(WORKER_STACK_BYTES)
-            .spawn(move || drop(sender.send(work())))?;
+            .spawn(move || drop(sender.send(work())))
+            .map_err(|error| ErrorKind::Unavailable.because(Failure::of_thread(error)))?;
         loop {
             match result.recv_timeout(PATIENCE / 20) {
                 Err(RecvTimeoutError::Timeout) if self.patience().is_zero() => return Ok(None),
@@ -146,9 +147,8 @@ impl Stop {
     }
 }
 
-/// Some steps can only panic at that.
 pub fn lacks_threads(failure: &Failure) -> bool {
-    failure.0.contains("cannot start")
+    failure.0.contains(NO_THREAD)
 }
 
 #[test]

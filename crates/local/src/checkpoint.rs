@@ -19,6 +19,11 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// With no progress.
+    pub fn of(found: Found) -> Self {
+        Self { job: found.with_draft(None), proof: Contents::default(), unchecked_bound: 0 }
+    }
+
     /// Of this release or any before.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         // The tag of an option, where later releases have a length that is never so small.

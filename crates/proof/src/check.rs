@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::thread::Builder;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proved {
@@ -202,12 +203,14 @@ fn with_workers<T>(threads: usize, body: impl FnOnce(&dyn Fn(Job) -> Checked) ->
     let receiver = Mutex::new(receiver);
     let next_job = || receiver.lock().unwrap_or_else(PoisonError::into_inner).recv().ok();
     let outcome = std::thread::scope(|scope| {
-        for _ in 0..threads {
-            scope.spawn(|| {
-                for why in std::iter::from_fn(next_job).filter_map(|job| job().err()) {
-                    failure.get_or_init(|| why);
-                }
-            });
+        let work = || {
+            for why in std::iter::from_fn(next_job).filter_map(|job| job().err()) {
+                failure.get_or_init(|| why);
+            }
+        };
+        // Those that the machine refuses are done without.
+        if (0..threads).map_while(|_| Builder::new().spawn_scoped(scope, work).ok()).count() == 0 {
+            return body(&|job| job());
         }
         body(&move |job| sender.send(job).map_err(|_| rejection!("the workers are gone")).and(verdict()))
     });

@@ -40,6 +40,10 @@ impl Found {
         self.0.solutions().filter_map(priced).collect()
     }
 
+    pub fn without_bound(self) -> Self {
+        Self(Verdict { end: None, bound: None, ..self.0 })
+    }
+
     /// If not, its bound and its ledgers count in other units.
     pub fn is_priced_as_in(&self, instance: &dyn Instance) -> bool {
         self.0.solutions().all(|tree| instance.cost_of(&tree.bytes) == Some(tree.cost))

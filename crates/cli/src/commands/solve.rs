@@ -135,6 +135,8 @@ pub(super) fn prove(
             // Any other failure casts doubt on the bounds, which `--resume` would believe.
             if crate::stop::lacks_threads(failure) && job.run.has_solution() {
                 saves.save(&job.run);
+            } else {
+                saves.save_trees(&job.run);
             }
             job.conclude(view, Some(failure))
         }
@@ -147,8 +149,13 @@ pub(super) fn prove(
     let delivered = deliver(atlas.as_ref(), &answer, &job.input);
     let exit = if was_cut_short { Exit::Unproved } else { Exit::after(answer.status) };
     let exit = if lacks_certificate { exit.worst(Exit::BadInput) } else { exit };
-    if solved.is_ok_and(|ending| ending.is_done) && answer.status.is_proved() && delivered.is_ok() {
+    let is_done = solved.is_ok_and(|ending| ending.is_done);
+    if is_done && answer.status.is_proved() && delivered.is_ok() {
         return Ok((exit, Some(Spent(saves, job.run.found()))));
+    }
+    // A proved run has made no last save, and its answer may have been shown before a file failed.
+    if is_done {
+        saves.save_trees(&job.run);
     }
     saves.keep();
     delivered.map(|()| (exit, None))

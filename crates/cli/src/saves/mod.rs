@@ -156,11 +156,34 @@ impl Saves {
         let (began, nodes) = (Instant::now(), run.view().nodes);
         self.saved = (run.found(), run.progress());
         let outcome = self.write(run, nodes);
+        self.note(outcome);
+        self.pace = Pace::after(began, self.started, nodes == 0);
+    }
+
+    /// For a run whose bounds are in doubt. Its trees hold by themselves, and are saved as a run of their own, so that the
+    /// last save stays as it is.
+    pub fn save_trees(&mut self, run: &Run) {
+        let trees = run.found().without_bound();
+        if run.has_solution() && (self.is_failing || trees.is_cheaper_than(&self.saved.0)) {
+            let outcome = self.write_apart(trees);
+            self.note(outcome);
+        }
+    }
+
+    fn write_apart(&mut self, found: Found) -> Result<()> {
+        let Some(directory) = &self.directory else { return Ok(()) };
+        let apart = directory.create()?;
+        apart.write(&directory.header(Default::default(), 0, self.elapsed())?, &Checkpoint::of(found))?;
+        self.own.take_if(|own| !own.folder.has_state()).into_iter().for_each(Locked::remove);
+        self.own.get_or_insert(apart);
+        Ok(())
+    }
+
+    fn note(&mut self, outcome: Result<()>) {
         if let (Err(error), false) = (&outcome, self.is_failing) {
             say(format!("cannot save the run (see --save-dir): {error:#}"));
         }
         self.is_failing = outcome.is_err();
-        self.pace = Pace::after(began, self.started, nodes == 0);
     }
 
     /// Makes the folder if there is none yet, or if someone has deleted it.
@@ -221,4 +244,28 @@ impl Drop for Saves {
             let _ = fs::remove_file(fragments.path);
         }
     }
+}
+
+#[test]
+fn a_new_draft_or_plan_is_saved_before_any_other_save_is_due() {
+    use clap::{Args, FromArgMatches};
+    let (folder, text) = (tempfile::tempdir().unwrap(), b"SYNTHETIC nodes=1000000001 seed=1 pace_us=1000");
+    let words = ["solve", "--save-dir", folder.path().to_str().unwrap()];
+    let flags =
+        Saving::from_arg_matches(&Saving::augment_args(clap::Command::new("")).get_matches_from(words));
+    let (flags, settings) = (Saving { no_save: false, ..flags.unwrap() }, JobSettings::default());
+    let instance = peer::loader::Loaded::parse(text, settings.solver().unwrap()).unwrap().instance();
+    let (mut saves, _) =
+        Saves::open(&flags, Path::new("job"), blake3::hash(text), &settings, &instance, Instant::now())
+            .unwrap();
+    let options = local::Options { threads: 1, seed: 0, time_limit: None };
+    let run = Run::new(instance, &options, None, None, None).unwrap();
+    run.finish(Duration::ZERO, || run.progress().is_none()).unwrap();
+    let never = Instant::now() + Duration::from_secs(3600);
+    let mut is_saved = || {
+        saves.pace = Pace { anyway: never, for_draft: Instant::now(), for_news: never };
+        saves.save_if_due(&run);
+        saves.pace.anyway != never && saves.own.as_ref().is_some_and(|own| own.folder.has_state())
+    };
+    assert_eq!([is_saved(), is_saved()], [true, false]);
 }

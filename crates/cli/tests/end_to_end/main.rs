@@ -17,6 +17,7 @@ mod limits;
 mod machine;
 mod memory;
 mod monitoring;
+mod no_threads;
 mod numbers;
 mod planning;
 mod receipts;

@@ -371,3 +371,23 @@ fn a_run_that_cannot_start_a_thread_saves_the_tree_that_it_shows() {
     let resumed = desk.run("solve job --json --threads 3 --resume --gap 1").complains(3, "continuing");
     assert!(cost(&resumed) <= cost(&shown), "{} after {}", resumed.stdout, shown.stdout);
 }
+
+#[test]
+fn a_run_whose_proof_is_refused_saves_the_tree_that_it_shows_and_no_bound() {
+    let desk = desk_with(&uneven_hypercube());
+    let mut command = desk.command(&format!("{SOLVE} {BY_LONG_SEARCH}"));
+    let shown = Ran::from(command.env("GRIDWISE_TEST_FLAW", "HalfFinishes").output().unwrap()).exits(1);
+    assert!(shown.stderr.contains("--resume"), "{}", shown.stderr);
+    // Other settings take only the trees, and these would find no good one soon.
+    let resumed = solve(&desk, &format!("{BY_LONG_SEARCH},heuristics --resume --gap 1"));
+    assert!(cost(&resumed.complains(3, "from the best saved tree")) <= cost(&shown));
+    assert_eq!(cost(&solve(&desk, &format!("{BY_LONG_SEARCH} --resume")).exits(0)), UNEVEN_OPTIMUM);
+}
+
+#[test]
+fn a_proved_run_whose_answer_cannot_be_written_saves_its_tree() {
+    let desk = desk_with(PATH_OF_THREE);
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    Ran::from(desk.command(SOLVE).stdout(full).output().unwrap()).complains(2, "--resume");
+    solve(&desk, "--resume").complains(0, "continuing");
+}

@@ -1,10 +1,12 @@
 // Preloaded. While a file of that name exists, writes and syncs in `data-0` hang, or no thread can be started,
 // or none by the collector of a certificate, or only eight by presolve, or syncs take 20 ms each, one after another.
+// A process may start only so many threads as `MOST_THREADS` says.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <pthread.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -41,7 +43,8 @@ int fsync(int file) {
 }
 
 int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *argument) {
-    static _Atomic int of_presolve;
+    static _Atomic int of_presolve, of_all;
+    if (getenv("MOST_THREADS") && of_all++ >= atoi(getenv("MOST_THREADS"))) return EAGAIN;
     char name[16] = {0};
     prctl(PR_GET_NAME, name);
     if (!strcmp(name, "certify") && !access("no-threads-to-certify", F_OK)) return EAGAIN;

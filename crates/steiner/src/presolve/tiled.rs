@@ -47,8 +47,7 @@ impl Tiled {
     pub fn start(tiling: Tiling, source: Source, history: Arc<History>, seed: u64) -> Option<Self> {
         let own = source.clone();
         let begin = move || {
-            let pool = share::pool(1)
-                .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
+            let pool = share::pool(1).map_err(Failure::of_thread)?;
             pool.install(|| {
                 Ok(own.begin(history, None, seed, 1)?.map(|mut whole| {
                     let graph = after_first_pass(&mut whole.pieces[0].piece.network, own.settings);
@@ -96,8 +95,7 @@ impl Tiled {
         {
             let (piece, work) = (&mut whole.pieces[0].piece, &AtomicU64::new(0));
             let take_up = |stop: &_| take_up(piece, &graph, last, Run::new(self.source.settings, stop, work));
-            share::aside(threads, take_up, &|| context.interrupted())
-                .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
+            share::aside(threads, take_up, &|| context.interrupted()).map_err(Failure::of_thread)?;
             trees.forget();
         }
         Ok(Some(whole))

@@ -97,7 +97,7 @@ impl Workers<'_> {
         };
         let (pool, mut reserve) =
             share::growing_pool(threads.max(*context.threads().start()), *context.threads().end(), fleet)
-                .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
+                .map_err(Failure::of_thread)?;
         let (stop, pause) =
             (&AtomicBool::new(context.interrupted()), &AtomicBool::new(context.wants_pause()));
         let conditions = Conditions {

@@ -8,7 +8,7 @@ pub use posted::{Posted, Reader, read};
 
 use crate::{Assurance, Settings, share};
 use portable::timed;
-use posted::or_panic;
+use posted::or_fail;
 use rayon::prelude::*;
 use search::Failure;
 use search::tasks::{Output, Task};
@@ -67,8 +67,8 @@ fn map_anywhere<T: Portable>(tasks: Vec<T>, settings: Settings, stop: &AtomicBoo
     let task = |task: T| Task::new(T::KIND, vec![options.clone(), block(&task)]).reusable(is_checked);
     let mut batch = fleet.board.post(tasks.into_par_iter().map(task).collect());
     while !stopped() {
-        if let Some(outputs) = or_panic(batch.advance(run::<T>, &stopped)) {
-            let read = |output: &Output| or_panic(decode(output));
+        if let Some(outputs) = or_fail(batch.advance(run::<T>, &stopped)) {
+            let read = |output: &Output| or_fail(decode(output));
             return Some(outputs.par_iter().map(read).collect());
         }
     }

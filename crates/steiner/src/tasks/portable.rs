@@ -25,8 +25,7 @@ pub(crate) fn on_one_thread<T: Serialize>(
         let found = work(stop);
         output = (!stop.load(Relaxed)).then(|| encode(&found).into());
     };
-    share::alone(run, interrupted)
-        .map_err(|error| Failure(format!("cannot start a task's thread: {error}")))?;
+    share::alone(run, interrupted).map_err(Failure::of_thread)?;
     Ok(output)
 }
 

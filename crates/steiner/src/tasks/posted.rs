@@ -29,14 +29,14 @@ impl<T: Reader> Posted<T> {
     /// The outputs, in the order of the tasks, if others have run them all.
     pub fn outputs(&mut self) -> Option<Vec<T::Output>> {
         let read =
-            |output: &Output| or_panic(decode::<Option<_>>(output).and_then(|it| it.ok_or_else(foreign)));
+            |output: &Output| or_fail(decode::<Option<_>>(output).and_then(|it| it.ok_or_else(foreign)));
         Some(self.0.outputs()?.iter().map(read).collect())
     }
 
     /// The same, with this thread running what is missing. `None` if it is interrupted.
     pub fn finish(&mut self, interrupted: &dyn Fn() -> bool) -> Option<Vec<T::Output>> {
         while !interrupted() {
-            if or_panic(self.0.advance(self.1, interrupted)).is_some() {
+            if or_fail(self.0.advance(self.1, interrupted)).is_some() {
                 return self.outputs();
             }
         }
@@ -44,9 +44,9 @@ impl<T: Reader> Posted<T> {
     }
 }
 
-/// Like any panic of the solver's, this is the presolve's failure.
-pub(super) fn or_panic<T>(result: Result<T, Failure>) -> T {
-    result.unwrap_or_else(|failure| panic!("{failure}"))
+/// A task's failure, such as a thread that the machine refuses, is that of the presolve.
+pub(super) fn or_fail<T>(result: Result<T, Failure>) -> T {
+    result.unwrap_or_else(|failure| failure.throw())
 }
 
 /// The [runner](search::tasks::Runner) of one kind. `run` is as [`super::Portable::run`], and gives `None` for foreign blocks.

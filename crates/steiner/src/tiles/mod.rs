@@ -157,8 +157,7 @@ impl Tiling {
         let advance = |stop: &AtomicBool| {
             verdict = trials.advance(&mut Effort::new(SLICE_WORK, &|| stop.load(Relaxed)), stop);
         };
-        share::aside(threads, advance, &|| context.interrupted())
-            .map_err(|error| Failure(format!("cannot start presolve's threads: {error}")))?;
+        share::aside(threads, advance, &|| context.interrupted()).map_err(Failure::of_thread)?;
         if verdict.is_some() && std::mem::replace(&mut self.offered, trials.cutoff) > trials.cutoff {
             original.solution(&trials.best).into_iter().for_each(|found| context.offer(found));
         }
