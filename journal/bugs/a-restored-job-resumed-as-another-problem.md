@@ -6,8 +6,8 @@ Class 1. Fixed. Found by the outside test of the operator's tools.
 
 **Cause.** A restored job has a new id, so the list took jobs of one name, owner and millisecond for one line. A batch fetches its tickets together.
 
-**Fix.** Namesakes are linked only if their ids, or those of their exports, follow from each other. Where the job between them is gone, a digest of the file and its rounding decides, which each restored job now has.
+**Fix.** Namesakes are linked only if their ids, or those of their exports, follow from each other.
 
-**Cost.** Two later jobs of a line that an earlier release restored have no digest. Once the line's first job is forgotten, their name is ambiguous, and the first can get a second successor.
+**Cost.** [Some gaps in a line](an-old-export-follows-another-branch.md) make its name ambiguous, and the job before the gap can get a second successor.
 
 **Test.** `namesakes_of_one_moment_keep_their_own_lines_through_exports` in the end-to-end `exporting.rs`.

@@ -6,7 +6,7 @@ Class 5. Fixed. Found by the outside test of [an earlier fix](a-restored-job-res
 
 **Cause.** Such jobs have no digest, and ids can be derived only from a line's first job.
 
-**Fix.** Two jobs that follow the same one are of one line.
+**Fix.** The ids that follow from a line's first job link all of its jobs.
 
 **Cost.** None.
 

@@ -8,6 +8,7 @@ macro_rules! eprintln {
 mod batch;
 mod certificate;
 mod commands;
+mod copies;
 mod exit;
 mod flags;
 mod input;

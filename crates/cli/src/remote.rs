@@ -2,7 +2,7 @@
 
 use crate::exit::Exit;
 use crate::progress::Line;
-use crate::{input, seen, show};
+use crate::{copies, input, seen, show};
 use anyhow::{Result, bail};
 use api::{Answer, Client, Credential, Edges, ErrorKind, JobList, QuorumParameters, ReadParameters, Status};
 use std::ops::Deref;
@@ -104,7 +104,7 @@ impl Session {
         if let Some(job) = lost.iter().find(|job| is_start_of(wanted, job)) {
             return Err(loss(job).into());
         }
-        match going_by(wanted, list).as_slice() {
+        match copies::foremost(&self.client, wanted, &list.jobs, going_by(wanted, &list)).await?.as_slice() {
             [only] if lost.is_empty() || is_start_of(wanted, only) => Ok(only.clone()),
             [only] => self.despite_losses(wanted, only, &lost.join(", ")).await,
             [] if !lost.is_empty() => {
@@ -156,7 +156,7 @@ impl Session {
     /// A final answer can be read without a quorum, but only its user can say which job is meant.
     async fn with_ids(&self, mut error: api::Error, wanted: &str) -> api::Error {
         let heard = self.client.clone().patience(Duration::ZERO).jobs_without_quorum().await;
-        if let Some(ids) = heard.ok().map(|list| going_by(wanted, list)).filter(|ids| !ids.is_empty()) {
+        if let Some(ids) = heard.ok().map(|list| going_by(wanted, &list)).filter(|ids| !ids.is_empty()) {
             error.message += &format!(
                 ". Only a quorum knows which job is `{wanted}`, so give an id. One peer has heard of: {}",
                 ids.join(", ")
@@ -218,10 +218,10 @@ impl Session {
 }
 
 /// Their ids, oldest first.
-fn going_by(wanted: &str, JobList { mut jobs, .. }: JobList) -> Vec<String> {
-    jobs.retain(|entry| entry.name == wanted || is_start_of(wanted, &entry.job));
-    let resumed: Vec<String> = jobs.iter().filter_map(|entry| entry.resumes.clone()).collect();
-    jobs.into_iter().map(|entry| entry.job).filter(|job| !resumed.contains(job)).collect()
+fn going_by(wanted: &str, list: &JobList) -> Vec<String> {
+    let jobs = || list.jobs.iter().filter(|entry| entry.name == wanted || is_start_of(wanted, &entry.job));
+    let resumed: Vec<&String> = jobs().filter_map(|entry| entry.resumes.as_ref()).collect();
+    jobs().map(|entry| &entry.job).filter(|job| !resumed.contains(job)).cloned().collect()
 }
 
 fn is_start_of(wanted: &str, job: &str) -> bool {

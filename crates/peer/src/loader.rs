@@ -252,9 +252,6 @@ impl Units {
     }
 }
 
-/// Each copy of a stopped job can be resumed, so a line can fork. This is the place of one that was, and a digest of its id.
-pub type Branch = (usize, u32);
-
 /// What a job carries in [`protocol::JobOptions::settings`], as JSON.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobSettings {
@@ -287,12 +284,9 @@ pub struct JobSettings {
     /// How many jobs of its line came before the one that was restored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier: Option<usize>,
-    /// The last few branches that its line had taken. Exports from before 0.5 have none.
+    /// Ids of jobs that led to the one that was restored, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub branches: Vec<Branch>,
-    /// A digest of a restored job's file and rounding. Others of its batch may share all else with it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub problem: Option<u64>,
+    pub forebears: Vec<String>,
     /// The job whose proof this one mends. Only a peer sets it, and the file is then a [`crate::gap_file`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gaps_of: Option<String>,
@@ -353,11 +347,14 @@ impl JobSettings {
     }
 
     /// For a job that is made from another, whose settings may have left no room for more. The notes are in the file
-    /// too, and no answer depends on `without`.
+    /// too, and no answer depends on `without`. Of the forebears, the line's first and the last two say most.
     #[must_use]
     pub fn cut_to_fit(mut self) -> Self {
         while self.encode().len() > protocol::MOST_TEXT_BYTES
-            && self.notes.pop().or_else(|| self.without.pop()).is_some()
+            && (self.forebears.len() > 3)
+                .then(|| self.forebears.remove(1))
+                .or_else(|| self.notes.pop().or_else(|| self.without.pop()))
+                .is_some()
         {}
         self
     }

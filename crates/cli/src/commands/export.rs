@@ -1,4 +1,4 @@
-use super::restore::is_ahead;
+use crate::copies::is_ahead;
 use crate::exit::Exit;
 use crate::remote::{Remote, report_losses};
 use crate::show;

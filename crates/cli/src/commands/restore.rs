@@ -1,3 +1,4 @@
+use crate::copies::is_ahead;
 use crate::exit::Exit;
 use crate::remote::{Remote, Session};
 use crate::show;
@@ -5,7 +6,6 @@ use anyhow::{Context, Result};
 use api::{Answer, Edges, Export, JobEntry, ReadParameters, RestoreParameters, Status};
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use steiner::format::Amount;
 
 /// Bring exported jobs back, under new ids
 ///
@@ -62,14 +62,6 @@ fn exported_job(path: &Path, export: &[u8]) -> std::io::Result<Answer> {
         );
     }
     Ok(serde_json::from_slice(&export.answer)?)
-}
-
-/// A recovery may have left the fleet's job a worse tree, or no proof and no search for one.
-pub(super) fn is_ahead(exported: &Answer, held: &Answer) -> bool {
-    let cost = |answer: &Answer| Amount::parse(answer.cost.as_ref()?.as_str());
-    let has_stopped = matches!(held.status, Status::TimeLimit | Status::Cancelled | Status::Failed);
-    cost(exported).is_some_and(|exported| cost(held).is_none_or(|held| exported < held))
-        || (exported.status.is_proved() && has_stopped)
 }
 
 async fn restore(session: &Session, path: &Path, held: &mut Held, trust: bool) -> Result<Answer> {

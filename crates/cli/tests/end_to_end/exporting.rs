@@ -309,6 +309,7 @@ fn an_export_that_is_ahead_of_the_fleets_job_is_restored_beside_it_once() {
     let restored = restore();
     assert!(id(&restored) != job && restored["cost"].as_u64() == better, "{restored}");
     assert_eq!(restore()["job"], restored["job"]);
+    assert_eq!(fleet.ask("status job").exits(0).answer()["job"], restored["job"]);
 
     // A client that has seen the better tree would be shown no other.
     ["state", "cache"].iter().for_each(|folder| drop(fs::remove_dir_all(fleet.desk.path(folder))));
@@ -344,22 +345,33 @@ fn namesakes_of_one_moment_keep_their_own_lines_through_exports() {
     }
 }
 
+/// As 0.4 would have written it.
+fn make_old(fleet: &Fleet, job: &str) {
+    let name = format!("saved/{job}.tar");
+    let (export, _) = api::Export::unpack(&fs::read(fleet.desk.path(&name)).unwrap()).unwrap();
+    let mut record: Value = serde_json::from_slice(&export.record).unwrap();
+    record["format"] = 1.into();
+    record["settings"].as_object_mut().unwrap().retain(|key, _| key != "forebears" && key != "branches");
+    fleet.desk.write(&name, api::Export { record: record.to_string().into(), ..export }.pack().unwrap());
+}
+
 #[test]
 fn a_restored_job_does_not_take_the_name_from_another_branch_of_its_line() {
     let fleet = Fleet::of("a");
     let change = |how: &str, job: &str| id(&fleet.ask(&format!("{how} {job}")).exits(0).answer()).to_owned();
     let resume = |job: &str| change("cancel", &change("resume", job));
     let restore = |job: &str| change("restore", &format!("saved/{job}.tar"));
-    for fork in 0..2 {
+    for (fork, is_old) in [(0, false), (1, false), (0, true), (1, true)] {
         let mut line = vec![change("cancel", &fleet.submit(ENDLESS))];
         (0..3).for_each(|last| line.push(resume(&line[last])));
         line.iter().for_each(|job| drop(change("forget", &change("export -o saved", job))));
+        line.iter().filter(|_| is_old).for_each(|job| make_old(&fleet, job));
         let trunk = restore(&line[fork]);
         let branches = [resume(&trunk), restore(&line[3])];
         let list: Value =
             serde_json::from_str(&crate::http::insist(&fleet, 0, "GET /v1/jobs", b"").1).unwrap();
         let heirs = list["jobs"].as_array().unwrap().iter().filter(|entry| entry["resumes"] == trunk);
-        assert_eq!(Vec::from_iter(heirs.map(id)), branches);
+        assert_eq!(Vec::from_iter(heirs.map(id)), branches, "at {fork}, of old exports: {is_old}");
     }
 }
 
@@ -370,18 +382,23 @@ fn vouching_for_a_restored_job_leaves_it_its_name() {
     for words in ["export @ -o saved", "forget @", "restore saved/@.tar", "restore --trust saved/@.tar"] {
         fleet.ask(&words.replace('@', id(&stopped))).exits(0);
     }
-    known::fails("a-trusted-copy-shares-its-name", "several jobs go by", || {
-        fleet.ask(&format!("status {}", stopped["name"].as_str().unwrap())).exits(0);
-    });
+    let named = || fleet.ask("status job").exits(0).answer();
+    let change = |how: &str, job: &str| id(&fleet.ask(&format!("{how} {job}")).exits(0).answer()).to_owned();
+    let (vouched, all) = (named(), fleet.ask("status").exits(0).answers());
+    assert_same(&vouched, &stopped);
+    let resumed = change("cancel", &change("resume", "job"));
+    assert_eq!(id(&named()), resumed);
+    change("resume", all.iter().map(id).find(|&job| job != id(&vouched)).unwrap());
+    fleet.ask("status job").complains(2, "several jobs go by");
 }
 
 #[test]
-fn an_export_that_names_branches_is_of_format_2() {
+fn an_export_that_names_forebears_is_of_format_2() {
     let fleet = Fleet::of("a");
     let change = |job: String, how| id(&fleet.ask(&format!("{how} {job}")).exits(0).answer()).to_owned();
     let job = ["cancel", "resume", "cancel", "export -o ."].into_iter().fold(fleet.submit(ENDLESS), change);
     let (export, _) = api::Export::unpack(&fs::read(fleet.desk.path(format!("{job}.tar"))).unwrap()).unwrap();
     let record: Value = serde_json::from_slice(&export.record).unwrap();
-    assert!(record["settings"]["branches"].is_array());
+    assert!(record["settings"]["forebears"].is_array());
     assert_eq!(record["format"], 2);
 }

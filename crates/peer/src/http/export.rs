@@ -5,8 +5,8 @@
 
 use super::answer::{describe, describe_in_turn, packed_file, view};
 use super::audit::Entry;
+use super::descent::Descent;
 use super::extract::{JobPath, Parameters};
-use super::listing::{branches, place_in_line};
 use super::refusal::{Outcome, bad_input};
 use super::settings::settings;
 use super::state::Shared;
@@ -25,7 +25,7 @@ use std::io;
 use std::sync::Arc;
 use steiner::format::Amount;
 
-/// In format 1 the settings name no branches.
+/// In format 1 the settings name no forebears.
 const FORMAT: u32 = 2;
 /// The most that an item of a list in an answer takes, once it is read and checked.
 const BYTES_PER_ITEM: u64 = 80;
@@ -58,14 +58,15 @@ pub async fn export(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
         None => state.queues.for_the_file(&view.options).await,
     };
     let settings = settings(&view.options)?;
+    let Descent { place, forebears, .. } = Descent::of(job, &view.options, &settings);
     let record = Record {
         format: FORMAT,
         job: job.to_string(),
         name: view.options.name.clone(),
         priority: view.options.priority,
         settings: JobSettings {
-            earlier: Some(place_in_line(&view.options, &settings)).filter(|&place| place > 0),
-            branches: branches(&view.options, &settings),
+            earlier: Some(place).filter(|&place| place > 0),
+            forebears: forebears.iter().map(ToString::to_string).collect(),
             ..settings
         },
         outcome: Ending::of(&view),
@@ -131,6 +132,12 @@ fn agrees(answer: &Answer, job: &str, name: &str, settings: &JobSettings, loaded
         && answer.rounded.as_ref().map(|rounded| rounded.decimals) == loaded.rounded_to()
 }
 
+/// A resumed job's answer names the one before it, and the original of the copy that began its branch.
+fn forebears_in(answer: &Answer) -> Vec<String> {
+    let Some(last) = &answer.resumes else { return Vec::new() };
+    answer.restored.iter().map(|origin| &origin.job).chain([last]).cloned().collect()
+}
+
 /// Make a job of an export. The reply comes once it is acknowledged
 #[utoipa::path(
     post, path = "/v1/restore", params(RestoreParameters),
@@ -147,44 +154,30 @@ pub async fn restore(
     let ticket = parameters.ticket.as_deref().map(|text| ticket::redeem(&state, text)).transpose()?;
     let (body, copy, turn) = receive(&state, body).await?;
     let library = state.library.clone();
-    let (Record { job, name, priority, settings, outcome, .. }, answer, file, mut room) =
+    let (Record { format, job, name, priority, settings, outcome }, answer, file, mut room) =
         state.offload(move || unpack(&body, &library)).await?;
     drop(copy);
     // What it has taken is measured by now, and the rest is not needed until the file is read.
     let to_check = room.bytes() * 2 / 3;
     room.empty();
 
-    // Only what a submitter could have chosen is taken over, whose job it was since when, and how its costs were shown.
-    let JobSettings {
-        without,
-        round,
-        asked_round,
-        assurance,
-        owner,
-        submitted,
-        earlier,
-        branches,
-        units,
-        is_new_kind,
-        ..
-    } = settings;
     let (vouched_by, assurance, outcome) = match parameters.trust {
         Some(true) => (Some(user.name), Assurance::Plain, outcome),
-        _ => (None, assurance, outcome.unproved()),
+        _ => (None, settings.assurance, outcome.unproved()),
     };
-    let origin = Some(Origin { job: answer.original().into(), vouched_by });
+    // Only what a submitter could have chosen is taken over, whose job it was since when, and how its costs were shown.
     let settings = JobSettings {
-        without,
-        round,
-        asked_round,
         assurance,
-        owner,
-        submitted,
-        earlier,
-        branches,
-        origin,
-        units,
-        is_new_kind,
+        origin: Some(Origin { job: answer.original().into(), vouched_by }),
+        forebears: if format == 1 { forebears_in(&answer) } else { settings.forebears },
+        without: settings.without,
+        round: settings.round,
+        asked_round: settings.asked_round,
+        owner: settings.owner,
+        submitted: settings.submitted,
+        earlier: settings.earlier,
+        units: settings.units,
+        is_new_kind: settings.is_new_kind,
         ..JobSettings::default()
     };
     let options = JobOptions {

@@ -7,6 +7,7 @@ mod certificate;
 mod copies;
 mod curve;
 mod dated;
+mod descent;
 mod edges;
 mod export;
 mod extract;

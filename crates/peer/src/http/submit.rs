@@ -182,11 +182,6 @@ impl Draft {
             if settings.origin.is_none() {
                 loaded.ensure_whole().map_err(|failure| ErrorKind::BadInput.because(failure))?;
                 loaded = keep_prizes(&mut settings, loaded, &file, &library)?;
-            } else {
-                let text = loaded.hash().unwrap_or_else(|| blake3::hash(&file).to_string());
-                let digest =
-                    blake3::hash(format!("{text} {}", loaded.rounded_to().unwrap_or(u32::MAX)).as_bytes());
-                settings.problem = digest.as_bytes().first_chunk().copied().map(u64::from_le_bytes);
             }
             // Only here: if workers refused too, a job that one peer accepted would fail on the others.
             if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
