@@ -4,7 +4,7 @@ Class 5. Cannot be fixed. Found by the outside test of the operator's tools.
 
 **Seen.** The peers of 0.4 were stopped, and backed up with `cp -al`. With one dead machine in `--join`, the upgraded fleet refused until an operator acted.
 
-**Cause.** A directory from before 0.5 has no witnesses. Its files then have two links, and changed after the peer's last write, just as they do after a restore from links.
+**Cause.** A directory from before 0.5 has no witnesses. Its files then have two links, and changed after the peer's last write, just as they do after a restore from links. A `chown` or `chmod` looks like [one whose backup is gone](a-restore-whose-backup-was-gone-passed-for-the-disk.md).
 
 **Tried.** A restore changes the directory itself, and a backup does not. So linked files were believed if the directory had changed within a second of the newest record's birth, and before they had.
 [A cancelled job then ran again](a-quick-restore-passed-for-a-backup.md), and that was undone.

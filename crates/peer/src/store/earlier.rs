@@ -19,6 +19,8 @@ const STAMP: Duration = Duration::from_micros(1);
 const FIRST_ANCHORED_FORMAT: u8 = 10;
 /// No peer comes by a job and a keeper's place sooner.
 const SHORTEST_LIFE: Duration = Duration::from_millis(100);
+/// A record's own write changes it no later than this after the last birth, unless the disk hangs.
+const LONGEST_WRITE: Duration = Duration::from_secs(5);
 /// The sticky bit, which a job's file got once its record was there too.
 const PAIRED: u32 = 0o1000;
 
@@ -42,6 +44,11 @@ impl Earlier<'_> {
         };
         let Some((anchored, stamp)) = signs else { return false };
         let last_birth = self.births().map(|(_, born)| born).fold(anchored, Duration::max);
+        // A peer goes on writing after a backup by hard links, and not after a restore. The backup may be gone by now,
+        // but no peer changes the fleet's mark.
+        if self.owner().is_some_and(|mark| (self.origins.times)(&mark).changed > last_birth) {
+            return false;
+        }
         self.files().all(|(key, file)| {
             let Times { born: Some(born), modified, changed } = (self.origins.times)(&file) else {
                 return false;
@@ -49,8 +56,8 @@ impl Earlier<'_> {
             // A copy that keeps the times is younger than its contents, and one that does not has lost its stamp.
             let is_younger = born > modified + stamp.max(STAMP) && born > anchored;
             let is_unstamped = !stamp.is_zero() && modified + stamp != born && modified > anchored;
-            // A peer goes on writing after a backup by hard links, and not after a restore.
-            let is_linked_back = file.nlink() > 1 && changed > last_birth;
+            let is_linked_back =
+                changed > last_birth + if file.nlink() > 1 { Duration::ZERO } else { LONGEST_WRITE };
             // Damage is weighed record by record.
             !(is_younger || is_linked_back || (is_unstamped && intact.iter().any(|(one, _)| *one == key)))
         })
@@ -82,10 +89,13 @@ impl Earlier<'_> {
 
     /// A peer claims its directory before it meets a job, and then goes on writing.
     fn was_made_at_once(&self) -> Option<bool> {
-        let owner = self.metadata(self.names.iter().find(|name| name.starts_with(OWNER))?)?;
-        let claimed = (self.origins.times)(&owner).born?;
+        let claimed = (self.origins.times)(&self.owner()?).born?;
         let first_job = self.births().filter_map(|(key, born)| key.job().map(|_| born)).min()?;
         Some(first_job <= claimed || self.births().all(|(_, born)| born < claimed + SHORTEST_LIFE))
+    }
+
+    fn owner(&self) -> Option<Metadata> {
+        self.metadata(self.names.iter().find(|name| name.starts_with(OWNER))?)
     }
 
     fn births(&self) -> impl Iterator<Item = (Key, Duration)> {

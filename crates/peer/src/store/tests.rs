@@ -289,7 +289,7 @@ fn an_upgrade_is_no_restore_unless_the_disk_cannot_tell_but_a_backup_from_before
 #[test]
 fn a_restore_from_links_before_the_upgrade_makes_a_copy_however_quick_it_is_and_whatever_follows() {
     for restore in ["rm data/*; cp -al backup/. data", "rm data/keepers; ln backup/keepers data"] {
-        for next in ["", "cp -al data again", "rm -r older"] {
+        for next in ["", "cp -al data again", "rm -r older", "rm -r older backup"] {
             for pause in [0, 1] {
                 let machine = anchored(Times::of);
                 machine.run("cp -al data older; cp -al data backup");
@@ -298,6 +298,13 @@ fn a_restore_from_links_before_the_upgrade_makes_a_copy_however_quick_it_is_and_
             }
         }
     }
+}
+
+#[test]
+fn so_does_one_of_a_single_record_that_is_moved_back_later() {
+    let machine = anchored(Times::of);
+    machine.run("ln data/keepers backup; rm data/keepers; sleep 5; mv backup data/keepers");
+    assert!(machine.is_doubted());
 }
 
 #[test]
