@@ -258,12 +258,15 @@ fn so_does_all_that_the_old_keys_end_though_the_new_files_were_handed_out_before
 
 #[test]
 fn a_revocation_after_two_rekeyings_covers_the_files_of_either() {
-    for handed_out in [0, 1] {
+    for (handed_out, was_clock_ahead) in [(0, false), (1, false), (0, true)] {
         let mut fleet = Fleet::of("a");
         run(&fleet, "user add ann --role admin -o ann.toml").exits(0);
-        let [first, second] = [(); 2].map(|()| {
+        let [first, second] = [was_clock_ahead, false].map(|is_ahead| {
             let said = fleet.desk.run("init . --rekey").exits(0).stdout;
-            said.split_whitespace().last().unwrap().to_owned()
+            let old = said.split_whitespace().last().unwrap();
+            let name = if is_ahead { "before-rekey-9000000000000" } else { old };
+            std::fs::rename(fleet.desk.path(old), fleet.desk.path(name)).unwrap();
+            name.to_owned()
         });
         let folder = [&second, "."][handed_out];
         let files = ["fleet.toml", "client.toml", "users/ann.toml"];

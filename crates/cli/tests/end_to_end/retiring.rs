@@ -55,19 +55,54 @@ fn the_restart_for_a_retirement_does_not_cost_a_bare_majority_its_quorum() {
     fleet.ask_at(&fleet.api(0), &format!("forget {job}")).exits(0);
 }
 
+/// The command is killed while it waits for the reply. Returns the keys as it has left them.
+fn interrupt_a_retirement(fleet: &Fleet) -> [(&'static str, String); 2] {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let words = format!("site retire c --keys . --peer {}", silent.local_addr().unwrap());
+    let mut command = fleet.desk.command(&words).spawn().unwrap();
+    let _call = silent.accept().unwrap();
+    command.kill().and_then(|()| command.wait()).unwrap();
+    ["authority.toml", "fleet.toml"].map(|name| (name, fleet.desk.read(name)))
+}
+
+/// Returns whether site `c` is in use then.
+fn restart_with_new_keys(fleet: &mut Fleet, rekeyings: usize) -> bool {
+    (0..rekeyings).for_each(|_| drop(fleet.desk.run("init . --rekey").exits(0)));
+    (0..2).for_each(|peer| fleet.kill(peer));
+    (0..2).for_each(|peer| fleet.start(peer));
+    crate::http::insist(fleet, 0, "GET /v1/fleet", b"").1.contains("\"name\":\"c\"")
+}
+
 #[test]
 fn new_keys_keep_a_retirement_whose_command_was_interrupted() {
     let mut fleet = Fleet::of("abc");
     await_readiness(&fleet, 3);
     fleet.kill(2);
-    let before = ["authority.toml", "fleet.toml"].map(|name| (name, fleet.desk.read(name)));
+    let before = interrupt_a_retirement(&fleet);
     eventually("it is retired", || retire(&fleet, 'c').code == Some(0));
     before.iter().for_each(|(name, text)| fleet.desk.write(name, text));
-    fleet.desk.run("init . --rekey").exits(0);
-    (0..2).for_each(|peer| fleet.kill(peer));
-    (0..2).for_each(|peer| fleet.start(peer));
-    let view = crate::http::insist(&fleet, 0, "GET /v1/fleet", b"").1;
-    known::fails("new-keys-bring-back-a-retired-site", "it is back", || {
-        assert!(!view.contains("\"name\":\"c\""), "it is back")
-    });
+    assert!(
+        ![1, 2].map(|rekeyings| restart_with_new_keys(&mut fleet, rekeyings)).contains(&true),
+        "it is back"
+    );
+}
+
+#[test]
+fn but_none_that_the_fleet_never_took() {
+    let mut fleet = Fleet::of("abc");
+    interrupt_a_retirement(&fleet);
+    assert!([1, 2].iter().all(|&rekeyings| restart_with_new_keys(&mut fleet, rekeyings)));
+    assert!(!fleet.desk.read("fleet.toml").contains("retired-site"));
+}
+
+#[test]
+fn nor_one_that_it_refused_and_a_thief_then_made_with_the_stolen_keys() {
+    let mut fleet = Fleet::of("abc");
+    await_readiness(&fleet, 3);
+    retire(&fleet, 'c').complains(4, "are alive");
+    let own = ["authority.toml", "fleet.toml"].map(|name| (name, fleet.desk.read(name)));
+    fleet.kill(2);
+    eventually("it is retired", || retire(&fleet, 'c').code == Some(0));
+    own.iter().for_each(|(name, text)| fleet.desk.write(name, text));
+    assert!(restart_with_new_keys(&mut fleet, 1));
 }

@@ -6,6 +6,7 @@ use super::fleet_file::check_fleet;
 use super::key_folder::KeyFolder;
 use super::revocations::OF_A_MACHINE;
 use super::statement::{SHARED, Signer, Statement, User, check_name};
+use super::unsettled::Unsettled;
 use super::{FleetFile, Sites, files};
 use anyhow::{Context, Result, ensure};
 use api::{Credential, Ended, Holder, Kind, Role, Serial};
@@ -33,6 +34,8 @@ pub struct Authority {
     /// Signed lines: revocations, and changes of the sites.
     #[serde(default)]
     statements: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "Unsettled::is_empty")]
+    pub unsettled: Unsettled,
     pub(super) issued: Vec<Issued>,
 }
 
@@ -87,7 +90,7 @@ impl Authority {
         check_fleet(&id, &sites)?;
         let [secret, signing_seed, client_token_hash] = [(); 3].map(|()| random_secret());
         let Pem { certificate, key } = certificates::new_authority(&id, names)?;
-        let (clock, statements, issued) = Default::default();
+        let (clock, statements, unsettled, issued) = Default::default();
         Ok(Self {
             id,
             sites,
@@ -98,6 +101,7 @@ impl Authority {
             certificate,
             clock,
             statements,
+            unsettled,
             issued,
         })
     }
@@ -249,6 +253,7 @@ impl Authority {
             client_token_hash: Some(self.client_token_hash.clone()),
             verifier: self.signer()?.verifier(),
             revocations: self.lines()?,
+            unsettled: self.unsettled.sealed(&self.signer()?),
             key,
             certificate,
             authority: self.certificate.clone(),
@@ -360,7 +365,7 @@ impl Authority {
     }
 
     /// It does not [record](Self::record) it, since the fleet may yet refuse.
-    pub fn sign_retirement(&self, name: &str) -> Result<String> {
+    pub fn sign_retirement(&mut self, name: &str) -> Result<String> {
         let sites = self.sites()?;
         ensure!(
             sites.names.iter().any(|site| site == name),
@@ -368,7 +373,9 @@ impl Authority {
         );
         let others = sites.in_use().filter(|&(_, site)| site != name).count();
         ensure!(others >= 2, "a fleet never shrinks below two sites: add another first");
-        Ok(self.signer()?.statement(&Statement::SiteRetired(name.into())))
+        let line = self.signer()?.statement(&Statement::SiteRetired(name.into()));
+        self.unsettled.add(&line);
+        Ok(line)
     }
 
     /// Returns it signed.
@@ -386,7 +393,8 @@ impl Authority {
                 }
             }
             Statement::SiteAdded(_, serial) => self.clock = self.clock.max(serial.number().unwrap_or(0)),
-            Statement::SiteRetired(_) | Statement::ForNewKeys(_) => {}
+            Statement::SiteRetired(_) => self.unsettled.settle(statement),
+            Statement::ForNewKeys(_) => {}
         }
         Ok(line)
     }

@@ -32,6 +32,9 @@ pub struct FleetFile {
     pub(super) verifier: Verifier,
     /// Those that were made before this file, so that even an empty disk starts with them.
     pub(crate) revocations: Vec<String>,
+    /// [Sealed retirements](super::unsettled).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) unsettled: Vec<String>,
     pub(super) key: String,
     pub(super) certificate: String,
     pub(super) authority: String,

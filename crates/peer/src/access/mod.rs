@@ -16,6 +16,7 @@ mod revocations;
 mod sites;
 mod statement;
 mod stored;
+mod unsettled;
 
 pub use api::{Holder, Kind};
 pub use authority::{Authority, Issued};

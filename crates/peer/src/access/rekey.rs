@@ -2,7 +2,7 @@
 
 use super::certificates::{Name, names_of};
 use super::key_folder::KeyFolder;
-use super::new_keys::OLD_KEYS;
+use super::new_keys::{NewKeys, OLD_KEYS};
 use super::statement::{SHARED, Verifier};
 use super::{Authority, Issued, Kind, files};
 use anyhow::{Context, Result};
@@ -43,6 +43,7 @@ pub fn rekey(directory: &Path, names: &[Name]) -> Result<Rekeyed> {
         if names.is_empty() { names_of(&old.certificate).unwrap_or_default() } else { names.to_vec() };
     let mut new = Authority::new(Some(old.id.clone()), old.sites.clone(), &names)?;
     new.issued.extend(old.issued.iter().filter(|one| one.revoked).cloned());
+    new.unsettled = old.unsettled.renewed(&new.signer()?);
     old.statements()?.iter().try_for_each(|statement| new.record(statement).map(drop))?;
 
     // Everything is issued before anything is written, so an error changes nothing.
@@ -93,7 +94,11 @@ fn stand_in(directory: &Path) -> Result<Authority> {
 
 /// The files are only copied, so that a rekeying that fails can be repeated from them.
 fn set_aside(directory: &Path) -> Result<PathBuf> {
-    let backup = directory.join(format!("{OLD_KEYS}{}", crate::since_1970().as_millis()));
+    // The names say which keys came later, so they grow even if the clock goes back.
+    let time = |old: &PathBuf| old.file_name()?.to_str()?.strip_prefix(OLD_KEYS)?.parse::<u64>().ok();
+    let last = NewKeys::replaced_by(directory).iter().filter_map(time).max().unwrap_or(0);
+    let backup =
+        directory.join(format!("{OLD_KEYS}{}", crate::since_1970().as_millis().max(u128::from(last) + 1)));
     durable::create_folder(&backup, 0o700)?;
     let present = |names: &[&'static str]| {
         Vec::from_iter(names.iter().copied().filter(|name| directory.join(name).exists()))

@@ -8,7 +8,7 @@
 use super::lateness::Lateness;
 use super::statement::{Statement, User, Verifier};
 use super::stored::{Save, Stored, looks_whole, unsigned};
-use super::{FleetFile, Sites};
+use super::{FleetFile, Sites, unsettled};
 use crate::lock;
 use api::{Ended, Holder, Kind, RevokedMachines, Serial, Subject};
 use rustls::pki_types::CertificateDer;
@@ -108,6 +108,8 @@ impl Revocations {
         revocations.merge(&text);
         revocations.saved = Mutex::new(is_whole.then(|| revocations.held.borrow().state()));
         revocations.merge(&Vec::from_iter(text.lines().map(Statement::unwrapped)).join("\n"));
+        let held = text.lines().chain(fleet.revocations.iter().map(String::as_str));
+        revocations.merge(&unsettled::opened(&fleet.unsettled, &fleet.verifier, held).join("\n"));
         // After new keys the file has the disk's statements under other signatures. Those are no news.
         let known = BTreeSet::from_iter(text.lines().filter_map(unsigned));
         let mut lines = fleet.revocations.clone();
