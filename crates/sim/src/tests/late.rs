@@ -119,12 +119,14 @@ fn nor_does_it_delete_one_by_keepers_of_its_own() {
 /// An operator may have recovered, and a planner been told that the job is safe. The thief can act both parts.
 #[test]
 fn a_job_that_was_acknowledged_after_a_recovery_stays() {
-    let (mut fleet, _) = recovered();
-    let job = fleet.submit(MISLED, 3..4)[0];
-    fleet.wait(5.0);
-    assert_eq!(fleet.status_at(MISLED, job), Some(Status::Running));
-    fleet.rejoin();
-    assert_eq!(fleet.status_at(0, job), Some(Status::Running));
+    for machine in [MISLED, THIEF] {
+        let (mut fleet, _) = recovered();
+        let job = fleet.submit(machine, 3..4)[0];
+        fleet.wait(5.0);
+        assert_eq!(fleet.status_at(MISLED, job), Some(Status::Running));
+        fleet.rejoin();
+        assert_eq!(fleet.status_at(0, job), Some(Status::Running));
+    }
 }
 
 #[test]
