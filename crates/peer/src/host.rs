@@ -42,6 +42,7 @@ pub enum Question {
     Census(oneshot::Sender<Census>),
     JobCount(oneshot::Sender<usize>),
     Neighbours(oneshot::Sender<Vec<PeerId>>),
+    IdentityGivenUp(oneshot::Sender<Option<protocol::Identity>>),
     IsForgotten(JobId, oneshot::Sender<bool>),
     Mark(JobId, oneshot::Sender<Option<protocol::Mark>>),
     /// The jobs that search the gaps in the proof of a forgotten one.
@@ -195,6 +196,7 @@ impl Host {
             Question::Census(caller) => drop(caller.send(self.peer.census())),
             Question::JobCount(caller) => drop(caller.send(self.peer.job_count())),
             Question::Neighbours(caller) => drop(caller.send(self.peer.neighbours())),
+            Question::IdentityGivenUp(caller) => _ = caller.send(self.peer.identity_given_up()),
             Question::IsForgotten(job, caller) => drop(caller.send(self.peer.is_forgotten(job))),
             Question::Mark(job, caller) => _ = caller.send(self.peer.mark(job)),
             Question::Orphans(caller) => {

@@ -41,6 +41,7 @@ mod signals;
 pub mod store;
 mod trace;
 mod turns;
+mod twins;
 mod units;
 mod workers;
 

@@ -16,6 +16,8 @@ use std::sync::Mutex;
 pub const FILE: &str = "machines";
 /// A removal is remembered for at least this many seconds. A disk that is older may bring its machine back, as dead.
 const REMOVAL_LASTS: u64 = 90 * 86_400;
+/// In so many seconds a copy hears of an original that runs beside it. If not, that one lists itself again.
+const TIME_TO_MEET: u64 = 5;
 /// They must fit in one of the network's questions.
 const MOST_ENTRIES: usize = 10_000;
 
@@ -54,6 +56,9 @@ pub struct OwnWord {
     /// Where its disk first ran.
     #[serde(default)]
     pub first_place: Option<PeerId>,
+    /// Whose disk it began as a copy of, and when.
+    #[serde(default)]
+    pub copy_of: Option<(Identity, u64)>,
 }
 
 /// The latest wins, unless it is from the future.
@@ -104,6 +109,15 @@ impl Machines {
         removed
     }
 
+    /// The removal of the machine that this one is a copy of, if that has not been seen since: its directory has moved.
+    pub fn removal_of_original(&self, own: Identity, now: u64) -> Option<Entries> {
+        let entries = lock(&self.entries);
+        let (original, since) = entries.get(&own)?.standing.own_word.copy_of?;
+        let mut entry = entries.get(&original)?.clone();
+        let has_moved = entry.sighting.at <= since && now > since.saturating_add(TIME_TO_MEET);
+        (entry.standing.removed.replace(now).is_none() && has_moved).then(|| [(original, entry)].into())
+    }
+
     /// Of the standings, so that it changes only when the list does.
     pub fn digest(&self) -> [u8; 32] {
         let entries = lock(&self.entries);
@@ -152,8 +166,11 @@ impl Machines {
         let own =
             alive().find(|member| member.peer == me).and_then(|member| entries.get_mut(&member.identity));
         if let Some(Entry { standing, .. }) = own
-            && let own_word =
-                (OwnWord { first_place: standing.own_word.first_place.or(Some(me)), ..own_word.clone() })
+            && let own_word = (OwnWord {
+                first_place: standing.own_word.first_place.or(Some(me)),
+                copy_of: standing.own_word.copy_of.or(own_word.copy_of),
+                ..own_word.clone()
+            })
             && (standing.removed.is_some() || standing.own_word != own_word)
         {
             *standing =

@@ -75,7 +75,7 @@ pub struct Options {
 pub enum Ending {
     /// On SIGTERM or Ctrl-C.
     Left,
-    /// The process must start again: its address was a wrong guess, the sites have changed, or it is late. With the API's socket as its standard input, no client
+    /// The process must start again: its address was a wrong guess, the sites have changed, it is late, or it has a twin. With the API's socket as its standard input, no client
     /// is refused meanwhile.
     Restart {
         socket: OwnedFd,
@@ -162,6 +162,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
     api_runtime.spawn(http::keep_timelines(state.clone()));
     api_runtime.spawn(http::list_for_smaller_peers(state.clone()));
     let is_vouched_for = crate::late::until_vouched_for(state.clone(), options.data.clone(), last_run);
+    let has_given_way = crate::twins::until_given_way(state.clone(), me, options.data.clone());
     let server =
         api_runtime.block_on(http::Server::bind(&options.api, options.company_certificate.clone(), state))?;
     tracing::info!(site = options.site, machine = options.fleet.machine, address = %me.address, api = %server.address()?, threads = options.threads, memory_mib = budget >> 20, protocol = WIRE_VERSION, "started");
@@ -229,6 +230,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
             _ = revocations.until(|| revocations.have_sites_changed().then_some(())) => {}
             () = has_wrong_address => {}
             () = is_vouched_for => {}
+            () = has_given_way => {}
         }
     };
     let restart = async {

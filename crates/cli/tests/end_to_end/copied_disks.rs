@@ -31,27 +31,51 @@ fn copy_a_disk(fleet: &mut Fleet) {
     fleet.start(3);
 }
 
-fn assert_listed(fleet: &Fleet, page: &str, machines: usize) {
+fn listed(fleet: &Fleet) -> usize {
+    fleet.ask_at(&fleet.api(0), "peers").exits(0).answers().len()
+}
+
+fn await_listed(fleet: &Fleet, machines: usize) {
     eventually("it has joined", || fleet.http(0, "GET /v1/fleet", b"").1.contains(&fleet.address(3)));
     std::thread::sleep(Duration::from_secs(15));
-    let listed = fleet.ask_at(&fleet.api(0), "peers").exits(0).answers().len();
-    known::fails(page, "machines are listed", || assert!(listed == machines, "{listed} machines are listed"));
+    eventually("each machine is listed once", || listed(fleet) == machines);
 }
 
 #[test]
 fn a_copy_at_a_new_address_takes_its_originals_place() {
     let mut fleet = Fleet::stopped("abcc");
     copy_a_disk(&mut fleet);
-    assert_listed(&fleet, "a-copied-directory-leaves-a-dead-machine", 3);
+    await_listed(&fleet, 3);
+
+    // One that has run beside its copy is a machine of its own, and is missed when it dies.
+    fleet.start(2);
+    let has_outbid_its_removal =
+        |peer| fleet.desk.read(&format!("data-{peer}/machines")).contains("\"generation\":2");
+    eventually("it is listed again", || [0, 3].into_iter().all(has_outbid_its_removal));
+    fleet.kill(2);
+    await_listed(&fleet, 4);
 }
 
-#[test]
-fn a_snapshot_that_runs_beside_its_original_is_a_machine_of_its_own() {
+fn with_a_snapshot() -> Fleet {
     let mut fleet = Fleet::stopped("abcc");
     fleet.desk.write("snapshots.c", SNAPSHOTS);
     shell(&fleet, "cc -shared -fPIC -o snapshots.so snapshots.c");
     fleet.preload = Some(fleet.desk.path("snapshots.so"));
     copy_a_disk(&mut fleet);
+    fleet
+}
+
+#[test]
+fn a_disk_that_has_only_moved_keeps_its_identity() {
+    let fleet = with_a_snapshot();
+    await_listed(&fleet, 3);
+    assert!(!fleet.desk.read("log-3").contains("is a copy"));
+}
+
+#[test]
+fn a_snapshot_that_runs_beside_its_original_is_a_machine_of_its_own() {
+    let mut fleet = with_a_snapshot();
     fleet.start(2);
-    assert_listed(&fleet, "a-cloned-disk-shares-its-identity", 4);
+    await_listed(&fleet, 4);
+    eventually("all are ready", || (0..4).all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200));
 }

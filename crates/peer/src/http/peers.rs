@@ -131,10 +131,22 @@ async fn look(state: &State) -> Outcome<Vec<MemberView>> {
     let members = state.members().await?.0;
     let name = Some(state.fleet.machine.clone()).filter(|name| name != SHARED);
     let credential = state.fleet.subject().ok().map(|own| (own.holder.serial.0, own.number));
-    let own_word =
-        OwnWord { name, release: Some(env!("CARGO_PKG_VERSION").into()), credential, first_place: None };
-    state.machines.observe(&members, state.me, &own_word, crate::since_1970().as_secs());
+    let (release, now) = (Some(env!("CARGO_PKG_VERSION").into()), crate::since_1970().as_secs());
+    let copy_of = state.question(Question::IdentityGivenUp).await?.map(|original| (original, now));
+    let own_word = OwnWord { name, release, credential, first_place: None, copy_of };
+    state.machines.observe(&members, state.me, &own_word, now);
     Ok(members)
+}
+
+/// Only with a quorum, as an operator would.
+async fn remove_original(state: &State, members: &[MemberView]) -> Option<()> {
+    let own = members.iter().find(|member| member.peer == state.me)?.identity;
+    let removal = || state.machines.removal_of_original(own, crate::since_1970().as_secs());
+    removal()?;
+    if state.health().await.ok()?.readiness.is_ok() && super::news::hears_quorum(state).await {
+        state.machines.merge(removal()?);
+    }
+    Some(())
 }
 
 /// Compares the list with a neighbour's once a second. There is a connection to those already.
@@ -145,7 +157,9 @@ pub async fn keep_machines(state: Arc<State>) {
         .answer_with(Topic::Machines, move |question| answer(&machines, question).unwrap_or_default());
     tokio::spawn(keep_saved(state.clone()));
     loop {
-        let _ = look(&state).await;
+        if let Ok(members) = look(&state).await {
+            let _ = tokio::time::timeout(BETWEEN_LOOKS, remove_original(&state, &members)).await;
+        }
         let neighbours = state.question(Question::Neighbours).await.unwrap_or_default();
         if let Some(address) = neighbours.choose(&mut rand::rng()).map(|peer| peer.address) {
             let state = state.clone();

@@ -17,6 +17,8 @@ use std::collections::BTreeSet;
 pub struct Identities {
     /// Oldest first.
     formers: Vec<Former>,
+    /// The one that this boot has given up.
+    pub given_up: Option<Identity>,
     /// When to write them, and the present one. `None` once that is done.
     write_at: Option<Time>,
     /// The records that cost the disk its last identity. They go once the new one is stored.
@@ -65,6 +67,7 @@ impl Identities {
         let torn = damaged().filter(|(_, bytes)| !bytes.is_empty() && !is_intact(bytes)).map(|&(key, _)| key);
         Self {
             write_at: (stored != Some((out.identity(), formers.clone()))).then_some(out.now()),
+            given_up: last.or(noted).filter(|&identity| identity != out.identity()),
             formers,
             evidence: torn.chain(is_copy.then_some(Key::Copied)).collect(),
         }

@@ -259,6 +259,10 @@ impl Answers {
         self.upkeep.recover(request, overlay, out);
     }
 
+    pub fn identity_given_up(&self) -> Option<crate::Identity> {
+        self.keepers.identities.given_up
+    }
+
     /// Whether a recovery that has succeeded since the last call was needed.
     pub fn take_recovery(&mut self) -> Option<bool> {
         self.upkeep.operators.outcome.take()

@@ -67,6 +67,11 @@ impl Peer {
         self.overlay.detector(&self.out).members()
     }
 
+    /// The identity that its disk had, if this boot has found that to be a copy, or damaged.
+    pub fn identity_given_up(&self) -> Option<crate::Identity> {
+        self.answers.identity_given_up()
+    }
+
     /// Those that it beats with.
     pub fn neighbours(&self) -> Vec<PeerId> {
         self.overlay.links().collect()
