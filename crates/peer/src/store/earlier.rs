@@ -46,7 +46,8 @@ impl Earlier<'_> {
         let last_birth = self.births().map(|(_, born)| born).fold(anchored, Duration::max);
         // A peer goes on writing after a backup by hard links, and not after a restore. The backup may be gone by now,
         // but no peer changes the fleet's mark.
-        if self.owner().is_some_and(|mark| (self.origins.times)(&mark).changed > last_birth) {
+        let mark = self.owner().map(|mark| (self.origins.times)(&mark));
+        if mark.is_some_and(|mark| mark.born <= Some(last_birth) && mark.changed > last_birth) {
             return false;
         }
         self.files().all(|(key, file)| {
