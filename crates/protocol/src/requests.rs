@@ -1,6 +1,6 @@
 //! Clients' requests. Whatever speaks for the fleet waits for a quorum: a job's own for a poll, and the rest for a canvass.
 
-use crate::answers::{Listed, Listing, Pending, Share, Stocktaking, Waiter};
+use crate::answers::{Listed, Listing, NoTicket, Pending, Share, Stocktaking, Waiter};
 use crate::base::message::Buckets;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
@@ -138,7 +138,7 @@ impl Task {
         // Only keepers can vouch that there is no job, so a new fleet chooses them for these as for its first ticket.
         if matches!(self, Self::List(_) | Self::AreQuorum(..) | Self::Inventory(_))
             && !at.answers.has_keepers()
-            && let unfounded @ Handled::NotYet(_) = ticket(at)
+            && let unfounded @ (Handled::NotYet(_) | Handled::NoQuorum(_)) = ticket(at)
         {
             return unfounded;
         }
@@ -227,7 +227,8 @@ impl Task {
 fn ticket(Context { answers, overlay, out, .. }: &mut Context) -> Handled {
     match answers.ticket(overlay, out) {
         Ok(ticket) => Handled::Replied(Reply::Ticket(ticket)),
-        Err(refusal) => Handled::NotYet(refusal),
+        Err(NoTicket::Unfounded(why)) => Handled::NotYet(Reply::Unavailable(why)),
+        Err(NoTicket::NoQuorum(founding)) => Handled::NoQuorum(Some(founding)),
     }
 }
 

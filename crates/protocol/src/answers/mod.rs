@@ -52,6 +52,7 @@ pub use listing::{Listed, Listing, Pending};
 pub use record::KeepersRecord;
 pub use register::Waiter;
 pub use seal::DiskPast;
+pub use steadiness::NoTicket;
 pub use stocktaking::Stocktaking;
 
 use crate::base::message::{Body, Change, Keep, Page, Question, Vote};
@@ -234,10 +235,10 @@ impl Answers {
     }
 
     /// Or else why none can be had yet. A peer that knows of no keepers founds a fleet.
-    pub fn ticket(&mut self, overlay: &mut Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
+    pub fn ticket(&mut self, overlay: &mut Overlay, out: &mut Outbox) -> Result<Ticket, NoTicket> {
         if !self.has_keepers() {
             let first = self.founders.choose(false, overlay, out);
-            let refuse = |why| Reply::Unavailable(format!("{why}{}", refusal::own_disk(out)));
+            let refuse = |why| NoTicket::Unfounded(format!("{why}{}", refusal::own_disk(out)));
             self.keepers.found(first.map_err(refuse)?, out);
         }
         self.keepers.ticket(overlay, out)

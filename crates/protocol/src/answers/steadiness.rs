@@ -7,18 +7,22 @@ use crate::base::epoch::Epoch;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::KEEPERS_PER_SITE;
 use crate::overlay::Overlay;
-use crate::{Health, Obstacle, Process, Reply, Ticket};
+use crate::{Founding, Health, Process, Ticket};
 use rand::Rng;
+
+pub enum NoTicket {
+    /// With what keeps this peer from choosing the first keepers.
+    Unfounded(String),
+    /// The words for this take long to find, so they wait until the request is refused.
+    NoQuorum(Founding),
+}
 
 impl Keepers {
     /// Only for a peer that knows of an installed epoch.
-    pub fn ticket(&self, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, Reply> {
+    pub fn ticket(&self, overlay: &Overlay, out: &mut Outbox) -> Result<Ticket, NoTicket> {
         let founding = self.current(overlay, out).expect("an installed epoch has a founding");
         if !self.look_reachable(founding, overlay, out) {
-            return Err(Reply::Withheld(
-                Obstacle::NoQuorum,
-                refusal::no_quorum(&self.epochs.chain(founding), self, overlay, out),
-            ));
+            return Err(NoTicket::NoQuorum(founding));
         }
         // Until a founding is on this peer's disk it may be on none, and a blackout would leave only the ticket.
         let is_unstored = |epoch: &&Epoch| epoch.number() == 1 && !self.has_stored(founding);

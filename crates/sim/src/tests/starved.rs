@@ -4,7 +4,7 @@ use super::keepers::{Trial, fleet};
 use super::stage::Stage;
 use crate::dice::Dice;
 use crate::world::{Damage, Partition, Sighting};
-use protocol::{Reply, Request, inspect};
+use protocol::{Event, Reply, Request, inspect};
 use std::time::Duration;
 
 /// Every answer from abroad takes so long, and the first peer has had time to notice.
@@ -224,4 +224,25 @@ fn a_fleet_that_was_founded_while_candidates_stalled_outlives_two_deaths_in_each
     for per_site in [5, 6, 10] {
         (0..=2).for_each(|stalling| deaths_after_a_founding(per_site, stalling));
     }
+}
+
+#[test]
+fn a_submission_that_waits_for_a_quorum_costs_little_until_it_is_refused() {
+    let [alone, with_submissions] = [0, 20].map(|submissions| {
+        let mut fleet = Trial::begin(fleet(3)).fleet;
+        fleet.cut_off(&[0, 1, 2]);
+        fleet.wait(15.0);
+        (0..submissions).for_each(|id| fleet.world.tell(0, Event::Request(id, Request::Ticket)));
+        let allocations = allocation_counter::measure(|| fleet.wait(2.0)).count_total;
+        fleet.wait(5.0);
+        let is_refusal = |seen: &Sighting| {
+            matches!(seen, Sighting::Replied(_, Reply::Withheld(_, why)) if why.contains("too few of the 9 keepers"))
+        };
+        assert_eq!(fleet.log.iter().filter(|(.., seen)| is_refusal(seen)).count() as u64, submissions);
+        allocations
+    });
+    assert!(
+        with_submissions < alone + alone / 10,
+        "{with_submissions} allocations, and {alone} without them"
+    );
 }
