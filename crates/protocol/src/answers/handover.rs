@@ -254,11 +254,11 @@ impl Handover {
         any
     }
 
-    /// Whether a seal would now rest on restarted disks, while some keeper that might know better is unheard.
     pub fn would_pass_over(&self, disks: &Disks) -> bool {
         let done = self.heard();
-        let mut short = self.earlier.iter().filter(|epoch| !epoch.is_quorum(|keeper| self.is_done(keeper)));
-        self.is_sealing() && !self.is_recovery() && short.any(|epoch| !disks.leave_none_unheard(epoch, &done))
+        self.is_sealing()
+            && !self.is_recovery()
+            && self.earlier.iter().any(|epoch| disks.would_pass_over(epoch, &done))
     }
 
     fn heard(&self) -> Vec<Process> {

@@ -109,6 +109,11 @@ impl Disks {
         self.are_believed(epoch, lackers, Some(job))
     }
 
+    /// Whether a seal would now rest on restarted disks, while some keeper that might know better is unheard.
+    pub fn would_pass_over(&self, epoch: &Epoch, present: &[Process]) -> bool {
+        !epoch.is_quorum(|keeper| present.contains(keeper)) && !self.leave_none_unheard(epoch, present)
+    }
+
     pub fn leave_none_unheard(&self, epoch: &Epoch, present: &[Process]) -> bool {
         epoch.keepers().iter().all(|keeper| self.evidence(keeper, epoch, present, None) > Evidence::None)
     }

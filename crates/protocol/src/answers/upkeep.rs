@@ -37,6 +37,8 @@ pub struct Upkeep {
     change: Option<Progress>,
     /// It runs on when one attempt gives way to another.
     sealing_since: Option<Time>,
+    /// Since when each round has put off its proposal for keepers that may yet boot.
+    put_off_since: Option<Time>,
 }
 
 struct Progress {
@@ -116,7 +118,7 @@ impl Upkeep {
             self.has_duty(overlay) && keepers.epochs().all().next().is_some() && keepers.is_awake(out);
         if !is_on_duty && !self.operators.are_waiting() && !self.is_recovering() {
             (self.attendance, self.last_round, self.change) = Default::default();
-            (self.newcomers, overlay.probes.ping.newcomers) = Default::default();
+            (self.newcomers, overlay.probes.ping.newcomers, self.put_off_since) = Default::default();
             return;
         }
         if self.take_attendance(keepers, overlay, out) {
@@ -165,6 +167,7 @@ impl Upkeep {
 
     fn decide(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         let (epochs, present) = (keepers.epochs(), self.last_round.present.clone());
+        let put_off_since = self.put_off_since.take().unwrap_or(out.now());
         let is_in_reach = |one: &Founding| keepers.disks.can_take_over(&epochs.chain(*one), &present, jobs);
         let in_reach: BTreeSet<Founding> = epochs.foundings().into_iter().filter(is_in_reach).collect();
         if self.is_recovering() {
@@ -194,6 +197,15 @@ impl Upkeep {
             self.next_round = self.next_round.min(self.last_round.started + wait + out.timing.moment());
         }
         let Some(next) = next.filter(|next| next.spans_enough_sites(out.config())) else { return };
+        // The seal would wait for them anyway. Chosen now, the keepers would be a bare quorum until a second handover.
+        let mut earlier = next.foundings().iter().flat_map(|&founding| epochs.chain(founding));
+        if self.change.is_none() && earlier.any(|epoch| keepers.disks.would_pass_over(epoch, &present)) {
+            if !epochs.is_pending(&next) && !out.is_due(put_off_since + out.timing.late_boots()) {
+                self.put_off_since = Some(put_off_since);
+                return;
+            }
+            self.sealing_since.get_or_insert(put_off_since);
+        }
         // On a bad network each round sees other peers, so only a handover that is getting nowhere gives way.
         let is_kept = |change: &Progress| {
             *change.handover.target() == next || out.since(change.last_step) < out.timing.probe()

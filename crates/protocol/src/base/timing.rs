@@ -163,6 +163,8 @@ in_beats! {
     /// A seal that rests on restarted disks waits this long for the other keepers, which may boot a little later.
     /// So does a founding for candidates that nobody can replace. A request and `slow_quorum` outlast it.
     stragglers = 5;
+    /// So much of that wait passes before the next keepers are chosen. The rest leaves time for a round and the seal.
+    late_boots = 3;
     /// A handover that has come no further for this long begins again.
     stalled_handover = 15 / 2;
     /// A handover waits this long for verdicts to be copied, and then hands over their marks. By then it has heard every
