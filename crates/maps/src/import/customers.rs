@@ -182,8 +182,11 @@ fn are_served_at(customers: &[Customer], ends: &Ends) -> bool {
     for (end, own) in customers.iter().filter_map(|own| Some((own.served_at.as_ref()?, own.premises))) {
         *premises.entry(end).or_default() += own;
     }
+    let served = customers.iter().filter(|own| own.served_at.is_some());
+    let served: HashSet<_> = served.filter_map(|own| own.identity.id.as_ref()).collect();
     let agrees = |(id, end): (&String, &End)| match premises.get(id) {
-        None if end.is_named => false,
+        // A drop that stops within reach names its site, which is served at an end of another name.
+        None if end.is_named => end.premises == 0 && served.contains(id),
         count => !end.is_fed || count.unwrap_or(&0) == &end.premises,
     };
     premises.keys().any(|&id| ends.contains_key(id)) && ends.iter().all(agrees)

@@ -46,8 +46,10 @@ fn is_new(feature: &Value) -> bool {
 
 #[test]
 fn a_plan_that_is_built_in_any_form_leaves_nothing_to_pay_again() {
-    // The last serves one site, by a built drop that its tree has as a dead end.
-    for (seed, town) in villages(60).map(|own| (own.0, own.1)).chain([(898, village(898))]) {
+    // In one of the last two a built drop is a dead end of the tree. In the other a drop stops short of its site.
+    for (seed, town) in
+        villages(60).map(|own| (own.0, own.1)).chain([898, 2991].map(|seed| (seed, village(seed))))
+    {
         let dice = &mut Pcg64Mcg::seed_from_u64(seed);
         let town = flagged(town, dice);
         let plan = in_any_detail(&town, dice);
