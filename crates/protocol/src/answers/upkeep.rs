@@ -37,7 +37,7 @@ pub struct Upkeep {
     change: Option<Progress>,
     /// It runs on when one attempt gives way to another.
     sealing_since: Option<Time>,
-    /// Since when each round has put off its proposal for keepers that may yet boot.
+    /// Since when a proposal has waited for keepers that may yet boot. It runs on through rounds that find none to make.
     put_off_since: Option<Time>,
 }
 
@@ -167,7 +167,6 @@ impl Upkeep {
 
     fn decide(&mut self, keepers: &mut Keepers, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
         let (epochs, present) = (keepers.epochs(), self.last_round.present.clone());
-        let put_off_since = self.put_off_since.take().unwrap_or(out.now());
         let is_in_reach = |one: &Founding| keepers.disks.can_take_over(&epochs.chain(*one), &present, jobs);
         let in_reach: BTreeSet<Founding> = epochs.foundings().into_iter().filter(is_in_reach).collect();
         if self.is_recovering() {
@@ -199,12 +198,16 @@ impl Upkeep {
         let Some(next) = next.filter(|next| next.spans_enough_sites(out.config())) else { return };
         // The seal would wait for them anyway. Chosen now, the keepers would be a bare quorum until a second handover.
         let mut earlier = next.foundings().iter().flat_map(|&founding| epochs.chain(founding));
+        let put_off_since = self.put_off_since.take().unwrap_or(out.now());
         if self.change.is_none() && earlier.any(|epoch| keepers.disks.would_pass_over(epoch, &present)) {
             if !epochs.is_pending(&next) && !out.is_due(put_off_since + out.timing.late_boots()) {
                 self.put_off_since = Some(put_off_since);
                 return;
             }
-            self.sealing_since.get_or_insert(put_off_since);
+            // Only a wait that has just ended counts as the seal's.
+            if out.since(put_off_since) < out.timing.stragglers() {
+                self.sealing_since.get_or_insert(put_off_since);
+            }
         }
         // On a bad network each round sees other peers, so only a handover that is getting nowhere gives way.
         let is_kept = |change: &Progress| {
