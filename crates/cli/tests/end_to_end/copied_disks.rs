@@ -41,6 +41,12 @@ fn await_listed(fleet: &Fleet, machines: usize) {
     eventually("each machine is listed once", || listed(fleet) == machines);
 }
 
+/// A living machine is shown whether it is removed or not, so only the disks can say.
+fn await_removal(fleet: &Fleet, is_wanted: bool) {
+    let has_one = |peer| fleet.desk.read(&format!("data-{peer}/machines")).contains("\"removed\":1");
+    eventually("the lists are saved", || [0, 3].map(has_one) == [is_wanted; 2]);
+}
+
 #[test]
 fn a_copy_at_a_new_address_takes_its_originals_place() {
     let mut fleet = Fleet::stopped("abcc");
@@ -48,10 +54,9 @@ fn a_copy_at_a_new_address_takes_its_originals_place() {
     await_listed(&fleet, 3);
 
     // One that has run beside its copy is a machine of its own, and is missed when it dies.
+    await_removal(&fleet, true);
     fleet.start(2);
-    let has_outbid_its_removal =
-        |peer| fleet.desk.read(&format!("data-{peer}/machines")).contains("\"generation\":2");
-    eventually("it is listed again", || [0, 3].into_iter().all(has_outbid_its_removal));
+    await_removal(&fleet, false);
     fleet.kill(2);
     await_listed(&fleet, 4);
 }
