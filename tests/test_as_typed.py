@@ -45,8 +45,11 @@ def shapefile():
 
 
 def workbook(charts=(), **sheets):
+    def cell(text):
+        return f"<c><v>{text}</v></c>" if text.isdigit() else f'<c t="inlineStr"><is><t>{text}</t></is></c>'
+
     def rows(text):
-        cells = [[f'<c t="inlineStr"><is><t>{cell}</t></is></c>' for cell in row.split(",")] for row in text.split()]
+        cells = [map(cell, row.split(",")) for row in text.split()]
         return "".join(f"<row>{''.join(row)}</row>" for row in cells)
 
     kinds = dict.fromkeys(sheets, "worksheet") | dict.fromkeys(charts, "chartsheet")
@@ -111,7 +114,9 @@ def test_a_geopackage_may_be_named_in_capitals():
     command("what-if", towns(), "--site", "f=skip", "-o", "less.stp", "--changes", "ONE.GPKG")
     study = gridwise.Study(towns())
     study.draw(study.plan, "TWO.GPKG")
-    assert [Path(name).read_bytes()[:6] for name in ("ONE.GPKG", "TWO.GPKG")] == [b"SQLite"] * 2
+    Path("roads.csv").write_text('WKT\n"LINESTRING (8 50, 9 50)"\n')
+    gridwise.import_map("x.stp", roads="roads.csv", sites="towns.csv", report="THREE.GPKG")
+    assert [Path(name).read_bytes()[:6] for name in ("ONE.GPKG", "TWO.GPKG", "THREE.GPKG")] == [b"SQLite"] * 3
 
 
 @pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
@@ -141,3 +146,9 @@ def test_a_budget_may_be_any_decimal():
     study, half = gridwise.Study(towns()), Decimal("120.50") * Decimal("0.5")
     assert study.layers(study.plan, phases=[half]) == study.layers(study.plan, phases=[60.25])
     assert study.curve(budget=half) == study.curve(budget=60.25)
+
+
+def test_a_long_id_in_a_workbook_keeps_its_digits():
+    Path("book.xlsx").write_bytes(workbook(Places="id,lat,lon 1234567890123456,50,8 1234567890123457,50,9"))
+    study = gridwise.Study(gridwise.import_map("x.stp", towns="book.xlsx"))
+    assert [own["town"] for own in study.layers(study.plan)["sites"]] == ["1234567890123456", "1234567890123457"]

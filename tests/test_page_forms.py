@@ -81,3 +81,12 @@ def test_the_bill_is_the_optimums_though_another_peer_draws_it(page, lab, tmp_pa
     expect(page.locator("#job-status")).to_have_text("Optimal")
     expect(page.locator("#bill tr.total")).to_contain_text("100")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_doubt_of_the_axes_names_the_forms_own_fields(page):
+    page.click("#new-job")
+    page.evaluate("document.querySelectorAll('#upload details').forEach((own) => (own.open = true))")
+    page.fill("[name=crs]", "EPSG:2180")
+    upload(page, towns=("towns.csv", b"id,X,Y\na,500000,600000\nb,510000,620000\n"))
+    expect(page.locator("#upload-error")).to_contain_text("give “y” for “x” and “x” for “y” under “Names of columns”. If")
+    expect(page.locator("#upload-error")).not_to_contain_text("--")

@@ -77,3 +77,12 @@ def test_a_request_that_reaches_a_frozen_peer_is_raced(page, lab, tmp_path):
     expect(page.locator("#bill tr.total")).to_contain_text("100")
     assert held
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_short_request_that_reaches_a_frozen_peer_is_raced_too(page, lab):
+    held = []
+    page.route("**/tickets", lambda route: route.continue_() if held else held.append(route))
+    upload(page, instances=("one.stp", ONE_EDGE))
+    expect(page.locator("#job-status")).to_have_text("Optimal")
+    assert held and len(lab.jobs()) == 1
+    page.unroute_all(behavior="ignoreErrors")

@@ -76,7 +76,7 @@ function race(token, path, options, responseType) {
  * The request ends once no byte has moved for `seconds`, or when `signal` says so.
  */
 export async function send(token, path, options, responseType) {
-  const request = await (options.seconds > USUAL_SECONDS ? race : exchange)(token, path, options, responseType);
+  const request = await ((options.seconds ?? USUAL_SECONDS) > RACE_AFTER_SECONDS ? race : exchange)(token, path, options, responseType);
   const { response } = request;
   if (succeeded(request)) return response;
   // A refused connection, a silence and a torn reply all mean the same here.

@@ -14,7 +14,7 @@ async function awaitEnd(trial, signal) {
   for (;;) {
     signal.throwIfAborted();
     try {
-      const answer = await api.json(`jobs/${trial}?wait=30&edges=false`, { signal });
+      const answer = await api.json(`jobs/${trial}?wait=15&edges=false`, { signal });
       if (hasEnded(answer)) return answer;
     } catch (error) {
       if (error.kind === "not_found") return null;

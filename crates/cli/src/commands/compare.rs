@@ -93,7 +93,10 @@ pub fn show_changes(comparison: &Comparison, as_json: bool) -> Result<()> {
         return Ok(show::json(&comparison.summary())?);
     }
     show::layer::<10>(&comparison.table, 1)?;
-    for change in ["added", "dropped"] {
+    if !comparison.has_sites {
+        show::line("A file has no sites, so only cables are compared.")?;
+    }
+    for change in ["added", "dropped"].into_iter().filter(|_| comparison.has_sites) {
         let ids = comparison.sites_that_are(change);
         let (some, more) =
             (ids[..ids.len().min(MOST_IDS)].join(", "), if ids.len() > MOST_IDS { ", …" } else { "" });

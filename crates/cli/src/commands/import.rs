@@ -148,7 +148,7 @@ pub fn run(args: Args) -> Result<Exit> {
     eprintln!("{}: {}", output.display(), imported.remarks.join("\n"));
     if let Some(layer) = &imported.report {
         output::write(&report, |out| {
-            match report.extension().is_some_and(|extension| extension == "gpkg") {
+            match report.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gpkg")) {
                 true => write::geopackage(&[layer], true, out),
                 false => write::geojson(&Fields::default().with("name", layer.name), &[layer], out),
             }

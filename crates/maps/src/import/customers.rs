@@ -19,6 +19,8 @@ pub struct Customer {
     /// The end of a cable, unless it was not served.
     served_at: Option<String>,
     premises: i64,
+    /// It is then no customer, and only shows that its file has the plan's sites.
+    is_exchange: bool,
 }
 
 /// Where a plan's cables end.
@@ -30,6 +32,8 @@ struct End {
     is_fed: bool,
     /// Whether it has the id of a customer.
     is_named: bool,
+    /// Whether only a drop has that id, which ends short of its site.
+    is_short: bool,
 }
 
 /// By their ids.
@@ -42,7 +46,7 @@ fn count(fields: &Fields, names: &[&str]) -> Option<i64> {
 impl Customer {
     pub fn of(feature: Feature) -> Option<Self> {
         let fields = feature.attributes.fields();
-        let is_customer = is_of_plan(&fields) && !is_dropped(&fields) && fields.flag("source") != Some(true);
+        let is_customer = is_of_plan(&fields) && !is_dropped(&fields);
         let point = feature.geometry.ok()?.filter(|own| is_customer && own.shape == Shape::Point)?;
         Some(Self {
             identity: Identity::of(&fields, point.parts[0][0]),
@@ -50,6 +54,7 @@ impl Customer {
                 .flag("served")?
                 .then(|| fields.text(&["served_at", "site"]).unwrap_or_default()),
             premises: count(&fields, &["premises"]).unwrap_or(1),
+            is_exchange: fields.flag("source") == Some(true),
         })
     }
 }
@@ -59,16 +64,22 @@ pub fn mark(
     sites: &mut [Site],
     cables: &[Vec<(Geometry, Feature)>],
     statuses: &[Vec<Status>],
-    customers: Vec<Vec<Customer>>,
+    mut customers: Vec<Vec<Customer>>,
     reach: Option<f64>,
 ) -> Result<(), Crowded> {
+    let has_sites = Vec::from_iter(customers.iter().map(|own| !own.is_empty()));
+    customers.iter_mut().for_each(|own| own.retain(|site| !site.is_exchange));
     let dark = Vec::from_iter(cables.iter().zip(statuses).map(|(own, statuses)| dark_ends(own, statuses)));
-    let without_sites = || dark.iter().zip(&customers).filter(|own| own.1.is_empty());
-    let dark_apart: HashSet<_> = without_sites().flat_map(|own| own.0).cloned().collect();
+    let without_sites = Vec::from_iter((0..cables.len()).filter(|&file| customers[file].is_empty()));
+    let apart = Apart::new(without_sites.iter().map(|&file| (&cables[file][..], &dark[file])));
     let alone = cables.iter().zip(&customers).filter(|own| own.0.is_empty() && !own.1.is_empty());
     let mut alone = Vec::from_iter(alone.map(|(_, own)| own));
-    let mut parts =
-        Vec::from_iter(cables.iter().zip(&customers).filter(|own| own.1.is_empty()).map(|own| own.0));
+    // A first phase may have only dug towards its customers.
+    let serves_none = |file: usize| {
+        has_sites[file] && ends(&cables[file]).is_some_and(|ends| ends.values().all(|end| !end.is_named))
+    };
+    let parts = without_sites.into_iter().filter(|&file| !serves_none(file));
+    let mut parts = Vec::from_iter(parts.map(|file| &cables[file]));
     // One plan's cables may be in several files.
     let whole =
         (parts.len() > 1 && alone.len() == 1).then(|| ends(parts.iter().copied().flatten())).flatten();
@@ -86,8 +97,8 @@ pub fn mark(
             Some(ends) if ends.is_empty() => {}
             Some(ends) => {
                 let named = named(&ends, sites)?;
-                let pairs =
-                    connect(sites, &named, |twin| !named[twin].id.iter().any(|id| dark_apart.contains(id)))?;
+                let is_lit = |own: &Identity| !own.id.iter().any(|id| apart.is_dark(id, own.at));
+                let pairs = connect(sites, &named, |twin| is_lit(&named[twin]))?;
                 let known = pairs.iter().filter_map(|&[site, twin]| Some((named[twin].id.as_ref()?, site)));
                 if !alone.iter().any(|own| are_of_one_plan(own, &ends)) {
                     doubt(sites, &ends, &known.collect(), reach)?;
@@ -97,14 +108,40 @@ pub fn mark(
         }
     }
     for (file, own) in customers.into_iter().enumerate().filter(|(_, own)| !own.is_empty()) {
-        let dark = if cables[file].is_empty() { &dark_apart } else { &dark[file] };
+        let is_dark = |end: &String, at| match cables[file].is_empty() {
+            true => apart.is_dark(end, at),
+            false => dark[file].contains(end),
+        };
         let (earlier, is_served): (Vec<_>, Vec<_>) = own
             .into_iter()
-            .map(|own| (own.identity, own.served_at.is_some_and(|end| !dark.contains(&end))))
+            .map(|Customer { identity, served_at, .. }| {
+                let is_served = served_at.is_some_and(|end| !is_dark(&end, identity.at));
+                (identity, is_served)
+            })
             .unzip();
         connect(sites, &earlier, |twin| is_served[twin])?;
     }
     Ok(())
+}
+
+/// The files that have cables and no sites, each with its dark ends. They may be of several plans.
+struct Apart<'a>(Vec<(Ends, &'a HashSet<String>)>);
+
+impl<'a> Apart<'a> {
+    fn new(files: impl Iterator<Item = (&'a [(Geometry, Feature)], &'a HashSet<String>)> + Clone) -> Self {
+        let has_dark = files.clone().any(|own| !own.1.is_empty());
+        let read = |(cables, dark)| (ends(cables).unwrap_or_default(), dark);
+        Self(files.filter(|_| has_dark).map(read).collect())
+    }
+
+    /// Of the end that serves a site at this place. A later plan may have reached a customer, and gives its numbers to other ends.
+    fn is_dark(&self, id: &String, at: Position) -> bool {
+        let verdicts = self.0.iter().filter_map(|(ends, dark)| {
+            let end = ends.get(id).filter(|end| end.is_fed && !end.is_short)?;
+            Some((if end.is_named { 0 } else { earth::metres(end.at, at) as u64 }, dark.contains(id)))
+        });
+        self.0.iter().any(|own| own.1.contains(id)) && verdicts.min().is_none_or(|own| own.1)
+    }
 }
 
 /// The ends of a plan's cables that lie beyond one that is not built.
@@ -166,7 +203,7 @@ fn ends<'a>(cables: impl IntoIterator<Item = &'a (Geometry, Feature)>) -> Option
     }
     // A drop may stop where it comes within reach.
     for (id, at) in drops {
-        ends.entry(id).or_insert(End { at, is_fed: true, ..End::default() });
+        ends.entry(id).or_insert(End { at, is_fed: true, is_short: true, ..End::default() });
     }
     for (id, end) in &mut ends {
         end.is_named =

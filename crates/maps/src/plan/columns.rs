@@ -1,6 +1,7 @@
 //! The columns of a plan's layers.
 
 use super::items::amount;
+use crate::price::row::SHAPEFILE_LETTERS;
 use crate::read::gis::{Fields, OF_ROAD, RATE, ROAD_PREFIX};
 use crate::read::tags::progress;
 use steiner::format::Amount;
@@ -57,7 +58,9 @@ const RESERVED: &[&str] = &["id", "fid", "geom", "change", "phase", "served_at",
 
 /// A plan of 0.3 has no fees and no shares, so a column of that name is the user's own.
 pub fn fee(site: &Fields) -> Option<Amount> {
-    amount(site, FEE).filter(|_| site.get("cost_share").is_some())
+    let is_cut = site.get(&"route_metres"[..SHAPEFILE_LETTERS]).is_some();
+    amount(site, if is_cut { &FEE[..SHAPEFILE_LETTERS] } else { FEE })
+        .filter(|_| site.get("cost_share").is_some())
 }
 
 pub fn with_its_sites(fields: Fields, attributes: &Fields) -> Fields {

@@ -46,13 +46,16 @@ pub struct Comparison {
     /// By class, then the total that is spent, and then any revenue that is forgone.
     pub table: Layer,
     pub difference: Difference,
+    /// If one has only its cables, no sites, fees or revenues are compared.
+    pub has_sites: bool,
 }
 
 impl Comparison {
     /// From `a` to `b`. A cable's cost is shared out by length among its parts.
     pub fn new(a: &Drawing, b: &Drawing, budget: &Budget) -> Result<Self, ImportError> {
         let (mut cables, mut sites, mut totals) = (Vec::new(), Vec::new(), BTreeMap::<String, Totals>::new());
-        let served = [a, b].map(Drawing::served);
+        let has_sites = !a.sites.is_empty() && !b.sites.is_empty();
+        let served = [a, b].map(|plan| if has_sites { plan.served() } else { Vec::new() });
         let cover = |plan: &Drawing| <[_; 2]>::from(rayon::join(|| plan.cover(false), || plan.cover(true)));
         let ((has_twin, bills), covers) = rayon::join(
             || rayon::join(|| have_twins(&served), || rayon::join(|| a.bill(), || b.bill())),
@@ -108,7 +111,7 @@ impl Comparison {
             drop_aside(covers);
         }
         let difference = b.figures_by(&bills[1]).difference_from(&a.figures_by(&bills[0]));
-        if bills.iter().any(|bill| bill.fees.served.sites > 0) {
+        if has_sites && bills.iter().any(|bill| bill.fees.served.sites > 0) {
             let fees = totals.entry(bill::CONNECTION.into()).or_default();
             fees.all = bills.each_ref().map(|bill| bill.fees.spent.clone());
             for side in 0..2 {
@@ -118,15 +121,14 @@ impl Comparison {
             }
         }
         let have_plans = bills.each_ref().map(Bill::has_plan);
-        let forgone = bills
-            .iter()
-            .any(Bill::has_revenues)
+        let forgone = (has_sites && bills.iter().any(Bill::has_revenues))
             .then(|| bills.map(|bill| Item { metres: 0.0, cost: bill.forgone.revenue }));
         Ok(Self {
             cables: Layer { name: "cables", shape: Some(Shape::Line), columns: &["change"], rows: cables },
             sites: Layer { name: "sites", shape: Some(Shape::Point), columns: &["change"], rows: sites },
             table: table(Vec::from_iter(totals), forgone, have_plans),
             difference,
+            has_sites,
         })
     }
 
@@ -146,6 +148,7 @@ impl Comparison {
         let summary =
             Fields::default().with("difference", &self.difference).with("total", total).with("table", &table);
         summary
+            .with("cables_alone", (!self.has_sites).then_some(true))
             .with("added_sites", self.sites_that_are("added"))
             .with("dropped_sites", self.sites_that_are("dropped"))
     }

@@ -90,9 +90,16 @@ fn layers(dataset: &Dataset, budget: &Budget) -> Result<(Vec<Row>, Vec<Row>), Im
     let read = |purpose, budget: &Budget| Reader::plain(budget).read(dataset, purpose);
     let shared = gis::is_one_layer(dataset).then(|| read(Purpose::Cables, budget)).transpose()?;
     let layer = |purpose, amount, budget: &Budget| {
-        let is_there =
-            || shared.is_none() && (matches!(purpose, Purpose::Cables) || gis::may_hold_sites_too(dataset));
-        let own = if is_there() { read(purpose, budget)? } else { Vec::new() };
+        let own = match purpose {
+            _ if shared.is_some() => Vec::new(),
+            // A GIS may have saved the sites in any form, or left them out.
+            Purpose::Sites if !gis::must_hold_sites(dataset) => {
+                let mut sites = read(purpose, budget).unwrap_or_default();
+                sites.retain(|site| is_of_plan(&site.attributes.fields()));
+                sites
+            }
+            _ => read(purpose, budget)?,
+        };
         let rows = rows(shared.as_ref().unwrap_or(&own), dataset.file.name, purpose, amount, budget);
         drop_aside(own);
         rows

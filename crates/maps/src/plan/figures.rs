@@ -28,6 +28,7 @@ const COLUMNS: &[&str] = &[
 ];
 
 const OTHER_PRICE: &str = "they put different prices on a premise that is left unserved";
+const NO_SITES: &str = "one of them has only its cables, and no fees or revenues";
 const OTHER_RULES: &str = "one of them has the drops of an older release; import that again";
 const OTHER_DROPS: &str =
     "the change alone cannot do that, but the cheaper plan was offered drops that the other was not";
@@ -57,6 +58,11 @@ pub struct Figures {
     /// Of a premise, if the cost has that in place of the revenues. It is empty if the amount is not known.
     price: Option<String>,
     lineage: Lineage,
+    /// Whether its cost is that of its cables, for want of its sites. And whether its sites have any fees or revenues.
+    #[serde(skip)]
+    lacks_sites: bool,
+    #[serde(skip)]
+    sites_count: bool,
 }
 
 /// By how much a second optimum is dearer than a first. Each amount may be negative.
@@ -84,6 +90,7 @@ impl Figures {
         // A plan's cables alone say nothing of its sites.
         let (wanted, known) =
             (bill.has_sites.then_some(bill.wanted), (bill.has_sites && bill.has_plan()).then_some(served));
+        let lacks_sites = !bill.has_sites && stated("cost").is_none();
         let revenue = |amount| shown(amount).filter(|_| bill.has_revenues());
         Self {
             name: head.text(&["name"]).unwrap_or_default(),
@@ -92,7 +99,7 @@ impl Figures {
             premises: wanted.map(|count| count.premises),
             premises_served: known.map(|count| count.premises),
             per_premise_served: bill.each_of(served.premises).as_ref().and_then(shown),
-            spent: shown(&spent.cost),
+            spent: shown(&spent.cost).filter(|_| !lacks_sites),
             per_site_served: bill.each_of(served.sites as u64).as_ref().and_then(shown),
             revenue_won: revenue(&bill.won.revenue),
             revenue_forgone: revenue(&bill.forgone.revenue),
@@ -107,6 +114,8 @@ impl Figures {
                 has_new_rules: head.flag("new_rules") == Some(true),
             },
             status,
+            lacks_sites,
+            sites_count: bill.has_revenues() || bill.fees.served.sites > 0,
         }
     }
 
@@ -136,7 +145,7 @@ impl Figures {
     }
 
     pub fn lacks_its_instance(&self) -> bool {
-        self.sites.is_none() && self.spent.is_none() && self.terms.is_none()
+        self.sites.is_none() && self.spent.is_none() && self.terms.is_none() && !self.lacks_sites
     }
 
     fn is_proved(&self) -> bool {
@@ -149,10 +158,12 @@ impl Figures {
         self.terms.as_ref().zip(other.terms.as_ref()).is_some_and(|(own, its)| own != its)
     }
 
-    /// Whether a difference of their costs would be no amount of money.
-    fn has_other_price_than(&self, other: &Self) -> bool {
-        self.price != other.price
-            || (self.price.as_deref() == Some("") && self.lineage.instance != other.lineage.instance)
+    /// Why a difference of their costs would be no amount of money, if it would not.
+    fn mismatch(&self, other: &Self) -> Option<&'static str> {
+        let has_other_price = self.price != other.price
+            || (self.price.as_deref() == Some("") && self.lineage.instance != other.lineage.instance);
+        let is_partial = (self.lacks_sites && other.sites_count) || (other.lacks_sites && self.sites_count);
+        has_other_price.then_some(OTHER_PRICE).or(is_partial.then_some(NO_SITES))
     }
 
     /// Whether their optima differ in a way that the changes between them cannot cause.
@@ -169,8 +180,8 @@ impl Figures {
 
     fn doubt(&self, earlier: &Self) -> Option<&'static str> {
         let plans = [self, earlier];
-        if self.has_other_price_than(earlier) {
-            Some(OTHER_PRICE)
+        if let Some(mismatch) = self.mismatch(earlier) {
+            Some(mismatch)
         } else if plans.iter().any(|plan| plan.lineage.instance.is_none()) {
             Some("one of them was edited, or does not name its instance")
         } else if plans.iter().any(|plan| plan.terms.is_none()) {
@@ -189,7 +200,8 @@ impl Figures {
             Some(later?.change_from(&earlier?))
         };
         let (found, doubt) = (change(&self.cost, &earlier.cost), self.doubt(earlier));
-        let found = found.filter(|_| !self.has_other_price_than(earlier));
+        let mismatch = self.mismatch(earlier);
+        let found = found.filter(|_| mismatch.is_none());
         let [least, most] =
             [change(&self.lower_bound, &earlier.cost), change(&self.cost, &earlier.lower_bound)]
                 .map(|bound| bound.filter(|_| doubt.is_none()));
@@ -198,6 +210,7 @@ impl Figures {
             None if doubt == Some(OTHER_PRICE) => {
                 format!("{} {} The two cannot be compared: {OTHER_PRICE}.", earlier.words(), self.words())
             }
+            None if mismatch.is_some() => format!("The two costs cannot be compared: {NO_SITES}."),
             None => [earlier, self].map(Self::words).join(" "),
             Some(found) => {
                 let than = match found.strip_prefix('-') {

@@ -7,6 +7,7 @@ use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::error::quote;
 use crate::join::Index;
+use crate::read::gis::write::defuse_formula;
 use crate::read::gis::{Shape, is_dropped, is_of_plan};
 use crate::read::sheet::columns::{
     COST, Column, FROM, FROM_NAME, KILOMETRES, REVERSE_COST, SOURCE, TARGET, TO,
@@ -18,6 +19,9 @@ use std::collections::HashMap;
 use steiner::format::Scale;
 
 pub const MOST_DECIMAL_PLACES: u32 = 30;
+/// Of costs that are rounded. The first leaves room for the tolls of revenues, and the second keeps six digits of a usual cost.
+const MOST_UNITS_IN_ALL: f64 = 1e14;
+const LEAST_USUAL_UNITS: f64 = 1e5;
 
 /// Whether it is a table of pgRouting's edges.
 fn is_of_edges(table: &Table) -> bool {
@@ -44,7 +48,7 @@ pub fn read(
             quote(heading)
         ));
     }
-    let (scale, costs) = costs(table)?;
+    let (scale, costs) = costs(table, notes)?;
     network.scale = scale;
     let closed = table.rows.iter().zip(&costs).filter(|(_, cost)| cost.is_none());
     let closed = Vec::from_iter(closed.map(|(row, _)| table.row_name(row.number)));
@@ -103,7 +107,11 @@ fn add(
     // pandas and GIS programs make `1.0` of `1`, in one file and not in the other.
     let floats =
         network.towns.iter().zip(0..).filter_map(|(town, place)| Some((without_zero(&town.id)?, place)));
-    let by_id: HashMap<_, _> = floats.chain(by_id).collect();
+    // A plan's own sheet has these.
+    let defused = network.towns.iter().zip(0..).filter(|_| costs.is_none());
+    let defused = Vec::from_iter(defused.map(|(town, place)| (defuse_formula(town.id.clone()), place)));
+    let defused = defused.iter().map(|(id, place)| (id.as_str(), *place));
+    let by_id: HashMap<_, _> = defused.chain(floats).chain(by_id).collect();
     let columns = ends(table);
     table.refuse_titles(columns, |id| {
         by_id.contains_key(id) || without_zero(id).is_some_and(|id| by_id.contains_key(id))
@@ -180,7 +188,7 @@ fn lines<'a>(table: &Table, row: &'a Row, is_free: bool) -> Result<&'a [Vec<Posi
 }
 
 /// Counted in the finest decimal place that any of them uses, as the solver will.
-fn costs(table: &Table) -> Result<(Scale, Vec<Option<u64>>), ImportError> {
+fn costs(table: &Table, notes: &mut Vec<String>) -> Result<(Scale, Vec<Option<u64>>), ImportError> {
     let (what, is_of_edges) = ("a cost of zero or more, with 17 digits at most", is_of_edges(table));
     let numbers = [COST, REVERSE_COST].map(|column| table.numbers(column));
     let stated = table.each(|row| {
@@ -215,6 +223,20 @@ fn costs(table: &Table) -> Result<(Scale, Vec<Option<u64>>), ImportError> {
         }
     }
     let (scale, finest_row) = finest;
+    let texts = Vec::from_iter(stated.iter().map(|own| own.as_ref().map(|own| &*own.1)));
+    if texts.iter().flatten().any(|text| scale.parse(text).is_none())
+        && let Some((scale, costs)) = rounded(&texts, scale)
+    {
+        let cut =
+            table.rows.iter().zip(&texts).filter(|own| own.1.is_some_and(|text| scale.parse(text).is_none()));
+        let cut = Vec::from_iter(cut.map(|(row, _)| table.row_name(row.number)));
+        let title = format!(
+            "Costs that were rounded down to {} decimal places, so that they add up exactly",
+            scale.places
+        );
+        notes.extend(examples::list(&title, cut.into_iter()));
+        return Ok((scale, costs));
+    }
     let mut costs = Vec::new();
     for (row, stated) in table.rows.iter().zip(&stated) {
         let Some((column, text)) = stated else {
@@ -233,6 +255,19 @@ fn costs(table: &Table) -> Result<(Scale, Vec<Option<u64>>), ImportError> {
         costs.push(Some(cost));
     }
     Ok((scale, costs))
+}
+
+/// Computed costs have 17 digits each, whatever their size. `None` if more than such noise would be lost.
+fn rounded(texts: &[Option<&str>], finest: Scale) -> Option<(Scale, Vec<Option<u64>>)> {
+    let mut values = Vec::from_iter(texts.iter().flatten().filter_map(|text| text.parse::<f64>().ok()));
+    values.retain(|&value| value > 0.0);
+    values.sort_unstable_by(f64::total_cmp);
+    let (sum, usual) = (values.iter().sum::<f64>(), *values.get(values.len().saturating_sub(1) / 2)?);
+    let units = |amount: f64, places: u32| amount * 10f64.powi(places as i32);
+    let places = (0..finest.places).rfind(|&places| units(sum, places) <= MOST_UNITS_IN_ALL)?;
+    let scale = (units(usual, places) >= LEAST_USUAL_UNITS).then_some(Scale { places })?;
+    let costs = texts.iter().map(|text| text.map_or(Some(None), |text| scale.parse_rounded(text).map(Some)));
+    Some((scale, costs.collect::<Option<_>>()?))
 }
 
 /// A line may run between the towns that it names in either direction.

@@ -132,3 +132,16 @@ fn a_shape_may_have_spaces_that_do_not_break() {
     };
     assert_eq!(cost("\u{a0}"), cost(" "));
 }
+
+#[test]
+fn a_currency_may_have_its_own_sign() {
+    for cell in ["1 200,50 zł", "1 200,50 kr", "kr. 1.200,50", "R$ 1.200,50", "₹ 1,200.50", "1 200,50 Kč"]
+    {
+        assert_eq!(revenues(&[cell]), json!([1200.5]), "{cell}");
+    }
+    for cell in ["10 K", "10 M", "10 KM", "-10 zł", "zł -10", "ca. 10 zł"] {
+        assert_refused(with_revenues(&[cell]), "expected a revenue");
+    }
+    assert_eq!(revenues(&["10 zł", "7 PLN"]), json!([10, 7]));
+    assert_refused(with_revenues(&["10 zł", "7 €"]), "a row above is in zł");
+}

@@ -17,6 +17,7 @@ mod files;
 mod flags;
 mod formats;
 mod generate;
+mod handed_back;
 mod joining;
 mod laws;
 mod more;

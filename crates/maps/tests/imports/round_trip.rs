@@ -112,7 +112,7 @@ fn errors_name_the_row_and_the_column() {
         ("from;to;cost\nb;k;1,5\nb;m;1.250", "row 3, column `cost`"),
         ("from;to;cost\nb;k;980\nb;m;1.250", "row 3, column `cost`: `1.250` is 1.250 if"),
         ("from;to;cost\nb;k;1.980\nb;m;1.250", "row 2, column `cost`: `1.980` is"),
-        ("from,to,cost\nb,k,5000\nb,m,0.30000000000000004\nk,m,1", "row 3, column `cost`: with 17 decimal"),
+        ("from,to,cost\nb,k,5e13\nb,m,0.30000000000000004\nk,m,1", "row 3, column `cost`: with 17 decimal"),
         (r#"{"features":[{"properties":{"from":"b","to":"k"}}]}"#, "feature 1, property `cost`"),
         (
             r#"{"features":[{"geometry":{"type":"LineString","coordinates":[[4e5,5e6],[0,0]]}}]}"#,

@@ -143,3 +143,26 @@ fn a_built_drop_is_one_in_any_case() {
     };
     assert!(cost("Drop") == cost("drop") && cost("drop") > cost("feeder"));
 }
+
+#[test]
+fn a_date_of_removal_says_that_cable_is_gone() {
+    for heading in [
+        "decommissioned",
+        "decommissi",
+        "abandoned",
+        "date_retired",
+        "date_retir",
+        "REMOVED_ON",
+        "RetireDate",
+    ] {
+        for date in [json!("2021-04-01"), json!("01/04/21"), json!(2021)] {
+            cables(&[json!({heading: date})]).plan().assert_costs(100.0);
+        }
+        for none in [json!(null), json!(0), json!("9999-12-31"), json!("30.12.1899")] {
+            cables(&[json!({heading: none}), json!({heading: 2021})]).plan().assert_costs(0.0);
+        }
+    }
+    for heading in ["planned", "installed", "removed_by", "date_built"] {
+        cables(&[json!({heading: "2021-04-01"})]).plan().assert_costs(0.0);
+    }
+}

@@ -186,3 +186,21 @@ fn the_sheet_of_a_plan_whose_ids_now_mean_other_towns_is_refused() {
     let import = Import { existing: Vec::from_iter(existing), ..between(b"id,lat,lon\n1,48,9\n2,48.3,9") };
     assert!(import.run(&Budget::unlimited()).err().unwrap().to_string().contains("km apart"));
 }
+
+#[test]
+fn computed_costs_lose_only_their_noise_and_that_is_said() {
+    let routes =
+        "from,to,cost\na,b,41200.512345678915\nb,c,12.345678901234567\nc,d,0.30000000000000004\nb,e:1,7";
+    let Imported { file, remarks, .. } = import([","; 5], Some(routes), None, None);
+    assert!(
+        remarks.join(" ").contains("rounded down to 9 decimal places, so that they add up exactly: 3"),
+        "{remarks:?}"
+    );
+    assert_eq!(Solved::new(file).cost, 41220.158024579);
+    // Beside a penalty the others would lose all their digits.
+    let (towns, routes) =
+        (b"id,lat,lon\na,48,9\nb,48,9.1\nc,48,9.2", b"from,to,cost\na,b,0.123456789\nb,c,0.5\na,c,1e13");
+    let fault =
+        Import { routes: Some(dataset(routes)), ..between(towns) }.run(&Budget::unlimited()).err().unwrap();
+    assert!(fault.to_string().contains("round them"));
+}

@@ -45,6 +45,6 @@ pub(crate) use of_plan::{
 };
 pub(crate) use osm::{RAILS, WATERS, is_barrier};
 pub(crate) use purpose::Purpose;
-pub(crate) use reader::{Reader, facts, is_one_layer, may_hold_sites_too};
+pub(crate) use reader::{Reader, facts, is_one_layer, must_hold_sites};
 pub(crate) use region::Region;
 pub(crate) use system::{CRS_FLAG, Stated};

@@ -243,8 +243,8 @@ pub fn is_one_layer(dataset: &Dataset) -> bool {
         && memchr::memmem::find(bytes, b"GeometryCollection").is_none()
 }
 
-/// Of a file of cables. A Shapefile has shapes of one kind, and so has one layer of a GeoPackage.
-pub fn may_hold_sites_too(dataset: &Dataset) -> bool {
+/// Of a file of cables: whether it is a fault if no sites can be read from it.
+pub fn must_hold_sites(dataset: &Dataset) -> bool {
     match Format::of(dataset.file.bytes) {
         Some(Format::GeoJson) => true,
         Some(Format::GeoPackage) => dataset.layer.is_none() && geopackage::has_sites(dataset.file.bytes),

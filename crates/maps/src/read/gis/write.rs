@@ -116,7 +116,7 @@ pub fn csv(layer: &Layer, mut out: impl Write) -> io::Result<()> {
 
 /// A spreadsheet would run a name that starts like a formula. Where the decimal mark is a comma it splits at semicolons and
 /// heeds none of our quotes, so each part of a cell may be one of its own.
-fn defuse_formula(cell: String) -> String {
+pub(crate) fn defuse_formula(cell: String) -> String {
     if cell.parse::<f64>().is_ok() {
         return cell;
     }

@@ -16,6 +16,8 @@ const GROWTH: usize = 16;
 const MOST_GROWTH: u64 = 200;
 const BYTES_PER_CELL: usize = 100;
 const BYTES_PER_ROW: usize = 500;
+/// Up to here a float holds every whole number.
+const MOST_WHOLE: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 const PLACEHOLDERS: &[&str] = &["", "0", "false"];
 
 type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
@@ -176,6 +178,8 @@ fn value(data: DataRef) -> Value {
     let is_number = matches!(data, DataRef::Int(_) | DataRef::Float(_));
     let text = match data {
         DataRef::Int(number) => number.to_string(),
+        // A program may have written an id of 16 digits.
+        DataRef::Float(number) if number.fract() == 0.0 && number.abs() <= MOST_WHOLE => number.to_string(),
         // A spreadsheet has 15 digits. Any beyond them are left over from its sums.
         DataRef::Float(number) => format!("{number:.14e}").parse().unwrap_or(number).to_string(),
         DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text,

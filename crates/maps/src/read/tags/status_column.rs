@@ -1,6 +1,6 @@
 //! One attribute of a file's cables: whether it holds statuses, and what each of its values means.
 
-use super::status_words::{Heading, Word, is_of_use, mentions_status};
+use super::status_words::{Heading, Word, is_of_an_end, is_of_use, mentions_status};
 use crate::read::gis::is_same_word;
 use crate::read::ledger::{Account, Heed};
 use crate::read::sheet::columns::{ID, NAME, REMARKS};
@@ -56,6 +56,16 @@ fn flag(text: &str) -> Option<bool> {
 
 fn is_date(text: &str) -> bool {
     text.matches(|letter: char| letter.is_ascii_digit()).count() >= DIGITS_OF_A_YEAR
+}
+
+/// As databases write one that has not been set.
+fn is_no_date(text: &str) -> bool {
+    let first = text.split([' ', 'T']).next().unwrap_or(text);
+    let is_odd =
+        |part: &str| ["9999", "2999", "1899", "1900", "0001", "0000"].iter().any(|own| part.starts_with(own));
+    !is_date(text)
+        || first.starts_with("1970-01-01")
+        || first.split(|letter: char| !letter.is_ascii_digit()).any(is_odd)
 }
 
 fn is_label(name: &str) -> bool {
@@ -139,8 +149,13 @@ impl Column {
         // The user has then looked at the values, and the others are not built.
         let is_given = self.values.keys().any(|text| says_built(text));
         let (heading, mut has_status) = (self.heading, false);
-        for (text, (_, word)) in self.values.iter_mut().filter(|_| is_named || heading != Heading::Other) {
+        let has_ends = is_of_an_end(name) && !self.values.keys().all(|text| is_no_date(text));
+        for (text, (_, word)) in
+            self.values.iter_mut().filter(|_| is_named || has_ends || heading != Heading::Other)
+        {
             *word = match (flags, flag(text) != Some(false)) {
+                _ if has_ends && !is_no_date(text) => Word::Absent,
+                (_, is_no_no) if has_ends && (is_date(text) || !is_no_no) => Word::Blank,
                 (Some(_), _) if flag(text).is_none() && !name.contains(':') => Word::Unknown,
                 (Some(true), true) => Word::Built,
                 (Some(false), false) => Word::Blank,

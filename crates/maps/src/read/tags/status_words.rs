@@ -34,6 +34,9 @@ const BUILT: &str = "operating inactive active inuse live complete completed rea
 const OF_USE: &str = "lit dark spare leased rented owned ok";
 /// Further columns of yes and no.
 const BUILT_FLAGS: &str = "active complete completed";
+/// Under these, a date says since when a cable is gone.
+const ENDED: &str = "abandoned abandon abandonment decommissioned decommission retired retire retirement removed removal \
+    demolished dismantled stillgelegt";
 /// The longest status has so many.
 const MOST_WORDS: usize = 3;
 
@@ -77,6 +80,17 @@ fn letters(text: &str) -> String {
 
 pub fn is_plainly_built(text: &str) -> bool {
     has(PLAINLY_BUILT, &letters(text))
+}
+
+/// Of a heading such as `retired` or `date_removed`, also as a Shapefile cuts it.
+pub fn is_of_an_end(name: &str) -> bool {
+    let word = bare(name);
+    let word = ["date", "year", "dt"].iter().find_map(|own| word.strip_prefix(own)).unwrap_or(&word);
+    let is_it = |end: &str| match word.strip_prefix(end) {
+        Some(rest) => ["date", "year", "dt", "on", "at"].iter().any(|own| own.starts_with(rest)),
+        None => name.len() == 10 && word.len() >= 5 && end.starts_with(word),
+    };
+    ENDED.split(' ').any(is_it)
 }
 
 pub fn is_of_use(text: &str) -> bool {

@@ -1,0 +1,13 @@
+# A first phase that had served nobody was refused as cables alone
+
+Class 5. Fixed. Found by the outside test of clients and connectors.
+
+**Seen.** Phase 1 had only dug towards its sites. With the later cables and sites deleted, as the manual says, `--existing` asked for the plan's sites.
+
+**Cause.** An exchange is no customer, so a file with only that seemed to have no sites.
+
+**Fix.** A file that has its exchange, and whose cables name no customer, has served none. A plan with no exchange, or with the exchange in a file of its own, still shows nothing of that, and is refused.
+
+**Test.** `a_first_phase_may_have_served_nobody` in `crates/maps/tests/imports/handed_back.rs`.
+
+**Cost.** None.
