@@ -52,6 +52,7 @@ pub fn parse_secret_toml<T: DeserializeOwned>(path: &Path, expected: &str) -> Re
     let name = path.display();
     let text = std::fs::read_to_string(path)
         .map_err(|error| CredentialError::Unreadable(name.to_string(), error))?;
-    toml::from_str(&text)
+    // Line ends within a certificate would be kept, and two files' certificates are compared.
+    toml::from_str(&text.replace("\r\n", "\n"))
         .map_err(|_| CredentialError::Wrong(format!("{name}: not {expected} as `gridwise init` writes it")))
 }

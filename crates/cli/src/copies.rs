@@ -7,9 +7,17 @@ use steiner::format::Amount;
 
 /// A recovery may have left the fleet's job a worse tree, or no proof and no search for one.
 pub fn is_ahead(one: &Answer, other: &Answer) -> bool {
-    let has_stopped = matches!(other.status, Status::TimeLimit | Status::Cancelled | Status::Failed);
     amount(&one.cost).is_some_and(|own| amount(&other.cost).is_none_or(|theirs| own < theirs))
-        || (one.status.is_proved() && has_stopped)
+        || (one.status.is_proved() && has_stopped(other))
+}
+
+/// All that a job which stopped unproved has over another with as good a tree. Only `--trust` restores it.
+pub fn has_better_bound(one: &Answer, other: &Answer) -> bool {
+    has_stopped(other) && !is_ahead(other, one) && amount(&one.lower_bound) > amount(&other.lower_bound)
+}
+
+fn has_stopped(answer: &Answer) -> bool {
+    matches!(answer.status, Status::TimeLimit | Status::Cancelled | Status::Failed)
 }
 
 fn amount(number: &Option<Decimal>) -> Option<Amount> {

@@ -5,6 +5,7 @@ use protocol::{PeerId, Stats};
 use serde::Serialize;
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -68,7 +69,11 @@ impl Trace {
     pub fn open(path: &Path) -> Result<Self> {
         let file = File::options().create(true).append(true).open(path);
         let file = file.with_context(|| path.display().to_string())?;
-        let file = Lines(Arc::new((file, path.into(), false.into())));
+        let has_failed = ends_within_a_line(&file, path).unwrap_or(false);
+        if has_failed {
+            tracing::error!("{} has lost lines", path.display());
+        }
+        let file = Lines(Arc::new((file, path.into(), has_failed.into())));
         let builder = NonBlockingBuilder::default().buffered_lines_limit(MOST_UNWRITTEN).thread_name("trace");
         let (lines, guard) = builder.finish(file.clone());
         let [writes, syncs] = [(); 2].map(|()| Semaphore::new(AT_ONCE).into());
@@ -92,6 +97,13 @@ impl Trace {
         in_turn(&self.syncs, move || if file.0.metadata()?.is_file() { file.0.sync_data() } else { Ok(()) })
             .await
     }
+}
+
+/// As a full disk or a power cut may have left it. A pipe has no length, and is not opened again.
+fn ends_within_a_line(file: &File, path: &Path) -> io::Result<bool> {
+    let (Some(last), mut byte) = (file.metadata()?.len().checked_sub(1), [0]) else { return Ok(false) };
+    File::open(path)?.read_exact_at(&mut byte, last)?;
+    Ok(byte != *b"\n")
 }
 
 async fn in_turn(

@@ -1,4 +1,4 @@
-use crate::copies::is_ahead;
+use crate::copies::{has_better_bound, is_ahead};
 use crate::exit::Exit;
 use crate::remote::{Remote, report_losses};
 use crate::show;
@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Result<Exit> {
     })
 }
 
-/// After a recovery, the file that is there may have the last copy of a better tree.
+/// After a recovery, the file that is there may have the last copy of a better tree or bound.
 fn save(path: &Path, export: &[u8]) -> io::Result<()> {
     let answer =
         |export: &[u8]| serde_json::from_slice::<Answer>(&Export::unpack(export).ok()?.0.answer).ok();
@@ -71,10 +71,12 @@ fn save(path: &Path, export: &[u8]) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         saved => answer(&saved?),
     };
-    if saved.is_some_and(|saved| answer(export).is_some_and(|new| is_ahead(&saved, &new))) {
+    if let Some(saved) = saved
+        && answer(export).is_some_and(|new| is_ahead(&saved, &new) || has_better_bound(&saved, &new))
+    {
         let path = path.display();
         eprintln!(
-            "warning: {path} is kept, since it is ahead of the fleet's job. `gridwise restore` brings it back"
+            "warning: {path} is kept, since it is ahead of the fleet's job. `gridwise restore` brings it back, and with --trust its bound"
         );
         return Ok(());
     }

@@ -1,4 +1,4 @@
-use crate::copies::is_ahead;
+use crate::copies::{has_better_bound, is_ahead};
 use crate::exit::Exit;
 use crate::remote::{Remote, Session};
 use crate::show;
@@ -78,6 +78,7 @@ async fn restore(session: &Session, path: &Path, held: &mut Held, trust: bool) -
         let is_vouched_for = answer.restored.as_ref().is_some_and(|origin| origin.vouched_by.is_some());
         if answer.status != Status::Forgotten
             && !is_ahead(&exported, &answer)
+            && !(trust && has_better_bound(&exported, &answer))
             && (answer.status.is_proved() || is_vouched_for || !trust || id == job)
         {
             return Ok(answer);

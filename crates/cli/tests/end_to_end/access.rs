@@ -396,6 +396,17 @@ fn a_peer_whose_audit_log_is_full_changes_nothing_but_its_revocations() {
 }
 
 #[test]
+fn a_torn_line_of_the_audit_log_spoils_none_after_a_restart() {
+    let (mut fleet, torn) = (Fleet::stopped("a"), r#"{"t":1,"no"#);
+    fleet.desk.write("audit-0", torn);
+    fleet.start_all();
+    fleet.submit(PATH_OF_THREE);
+    let log = fleet.desk.read("audit-0");
+    assert_eq!(log.lines().next(), Some(torn));
+    assert!(log.lines().skip(1).any(|line| line.contains("begun")), "{log}");
+}
+
+#[test]
 fn no_machine_is_taken_off_the_list_without_a_quorum() {
     let mut fleet = fleet("aabbcc", &[("ann", "admin")]);
     submit(&fleet, "ann", PATH_OF_THREE);

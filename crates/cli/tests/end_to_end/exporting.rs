@@ -402,3 +402,58 @@ fn an_export_that_names_forebears_is_of_format_2() {
     assert!(record["settings"]["forebears"].is_array());
     assert_eq!(record["format"], 2);
 }
+
+#[test]
+fn an_export_with_the_same_tree_and_a_higher_bound_is_kept_and_can_be_vouched_for() {
+    let fleet = Fleet::of("a");
+    let job = fleet.submit("SYNTHETIC nodes=1000000001 seed=1 pace_us=10000 lures=0\n");
+    fleet.await_job(&job, "a tree", |answer| answer["cost"].is_u64());
+    let bound = fleet.ask(&format!("cancel {job}")).exits(0).answer()["lower_bound"].as_u64().unwrap() + 1;
+    fleet.ask("export --all -o saved").exits(0);
+
+    // As if the fleet had since gone back to a backup.
+    let path = format!("saved/{job}.tar");
+    let saved = || fs::read(fleet.desk.path(&path)).unwrap();
+    let (mut export, _) = api::Export::unpack(&saved()).unwrap();
+    for (text, place) in [(&mut export.answer, "/lower_bound"), (&mut export.record, "/outcome/lower_bound")]
+    {
+        let mut json: Value = serde_json::from_slice(text).unwrap();
+        *json.pointer_mut(place).unwrap() = bound.into();
+        *text = json.to_string().into();
+    }
+    fleet.desk.write(&path, export.pack().unwrap());
+    fleet.ask("export --all -o saved").complains(0, "is kept");
+    assert!(saved() == export.pack().unwrap());
+
+    let restore = |flags| fleet.ask(&format!("restore {path}{flags}")).exits(0).answer();
+    assert_eq!(restore("")["job"], job);
+    let restored = restore(" --trust");
+    assert_eq!(restored["lower_bound"], bound);
+    assert_eq!(restore(" --trust")["job"], restored["job"]);
+    assert_eq!(fleet.ask("status job").exits(0).answer()["job"], restored["job"]);
+}
+
+/// The pipe holds one try between its look at the list and its upload, as a disk that takes no file would hold its job.
+#[test]
+fn a_restore_that_overlaps_another_makes_no_second_job() {
+    let fleet = Fleet::of("a");
+    let job = fleet.submit(PATH_OF_THREE);
+    fleet.ask(&format!("result {job} --wait")).exits(0);
+    fleet.ask("export --all -o saved").exits(0);
+    fleet.ask(&format!("forget {job}")).exits(0);
+    let (path, pipe) = (format!("saved/{job}.tar"), fleet.desk.path("pipe"));
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let restore = |path: &str| fleet.ask(&format!("restore --trust {path}")).exits(0).answer();
+    let (first, second) = std::thread::scope(|scope| {
+        let first = scope.spawn(|| restore("pipe"));
+        let mut pipe = fs::File::options().write(true).open(&pipe).unwrap();
+        let second = restore(&path);
+        std::io::Write::write_all(&mut pipe, &fs::read(fleet.desk.path(&path)).unwrap()).unwrap();
+        drop(pipe);
+        (first.join().unwrap(), second)
+    });
+    assert_same(&fleet.ask("result job").exits(0).answer(), &first);
+    known::fails("a-repeated-restore-makes-a-second-job", "two jobs", || {
+        assert!(id(&first) == id(&second), "two jobs")
+    });
+}

@@ -52,6 +52,20 @@ fn new_keys_vouch_for_the_same_names() {
 }
 
 #[test]
+fn keys_that_windows_has_saved_still_serve() {
+    for file in ["fleet.toml", "authority.toml"] {
+        let desk = crate::harness::Desk::new();
+        desk.run("init . --sites a --names grid.example.org").exits(0);
+        desk.write(file, format!("\u{feff}{}", desk.read(file).replace('\n', "\r\n")));
+        desk.run("user add ann --role reader --keys . -o ann").exits(0);
+        // It is only backed up, so it need not be readable.
+        desk.write("client.toml", b"\xff\xfet\0");
+        assert!(desk.run("init . --rekey").exits(0).stdout.contains("ann.toml"));
+        desk.run("machine add n1 --hosts n1.grid.example.org --keys . -o n1").exits(0);
+    }
+}
+
+#[test]
 fn a_machine_with_its_own_file_takes_a_new_shared_token_from_a_new_file() {
     let mut fleet = Fleet::stopped("a");
     let add = "machine add m0 --site a -o machine-0.toml";

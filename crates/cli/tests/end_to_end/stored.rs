@@ -120,6 +120,20 @@ fn a_plan_starts_its_own_file_at_its_own_cost() {
 }
 
 #[test]
+fn a_plan_of_0_2_with_no_cable_is_found_at_its_spot() {
+    let desk = Desk::new();
+    for (kind, cost) in [("spot", 0), ("spot-revenue", 100)] {
+        desk.write("job", stored(&format!("plans/{kind}.stp")));
+        desk.write("plan.geojson", stored(&format!("plans/{kind}-0.2.geojson")));
+        assert_eq!(
+            desk.run("solve job --json --start plan.geojson").exits(0).answer()["start"]["cost"],
+            cost
+        );
+        assert_eq!(desk.run("plan job plan.geojson --json --csv cables.csv").exits(0).answer()["cost"], cost);
+    }
+}
+
+#[test]
 fn a_plan_or_an_answer_of_0_2_is_written_again_as_unproved() {
     let desk = Desk::new();
     for kind in ["drops", "revenue", "reach", "hub"] {

@@ -4,6 +4,7 @@
 use super::atlas::Atlas;
 use super::drawing::Drawing;
 use super::items::Item;
+use super::twins;
 use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::hashing::{HashMap, HashSet};
@@ -41,9 +42,25 @@ impl Atlas {
             ));
         }
         let edges = self.traced(plan).map_or_else(|| self.matched_by_place(plan), Ok)?;
-        let hung = self.edges_of_other_sites(&edges);
-        let hubs = self.edges_of_hubs(&edges);
+        let spot = edges.is_empty().then(|| self.spot_of(plan)).flatten();
+        let reached: HashSet<u32> = edges.iter().flatten().copied().chain(spot).collect();
+        let hung = self.edges_of_other_sites(&reached);
+        let hubs = self.edges_of_hubs(&reached);
         Ok([edges, hung, hubs].concat())
+    }
+
+    /// A plan with no cable serves all its sites from one vertex, which has them within reach.
+    fn spot_of(&self, plan: &Drawing) -> Option<u32> {
+        let ids: HashSet<_> = plan.served().into_iter().filter_map(|site| twins::id(&site.fields)).collect();
+        let served = self.sites.iter().filter(|site| ids.contains(&site.id));
+        let served: HashSet<_> = served.filter_map(|site| site.vertex).collect();
+        let mut within_reach = BTreeMap::<u32, HashSet<u32>>::new();
+        for (edge, [site, spot]) in self.edges().filter(|_| self.is_of_roads()) {
+            if served.contains(&site) && self.stretch(edge).is_none() && !self.forgone.contains(&edge) {
+                within_reach.entry(spot).or_default().insert(site);
+            }
+        }
+        within_reach.into_iter().find(|(_, sites)| *sites == served).map(|(spot, _)| spot)
     }
 
     /// The edges that are drawn in the plan, with the free ones between them that no plan draws. `None` unless they
@@ -149,11 +166,10 @@ impl Atlas {
     }
 
     /// In a file of 0.2, the unserved sites hang from a terminal that is no site, and that from a cable.
-    fn edges_of_hubs(&self, laid: &[[u32; 2]]) -> Vec<[u32; 2]> {
+    fn edges_of_hubs(&self, reached: &HashSet<u32>) -> Vec<[u32; 2]> {
         if self.forgone.is_empty() {
             return Vec::new();
         }
-        let reached: HashSet<u32> = laid.iter().flatten().copied().collect();
         let hubs: HashSet<u32> = self.forgone.clone().map_while(|edge| Some(self.ends(edge)?[1])).collect();
         let feeds = |&(edge, [from, to]): &(usize, [u32; 2])| {
             let hangs = |hub, other| hubs.contains(hub) && !reached.contains(hub) && reached.contains(other);
@@ -168,8 +184,7 @@ impl Atlas {
 
     /// A plan draws nothing for a site that is within reach of its cables, or that it leaves unserved. Each such site
     /// gets the cheapest edge that hangs it from these, unless its revenue is less.
-    fn edges_of_other_sites(&self, laid: &[[u32; 2]]) -> Vec<[u32; 2]> {
-        let reached: HashSet<u32> = laid.iter().flatten().copied().collect();
+    fn edges_of_other_sites(&self, reached: &HashSet<u32>) -> Vec<[u32; 2]> {
         let sites = self.sites.iter().filter_map(|site| site.vertex).filter(|site| !reached.contains(site));
         let mut cheapest: BTreeMap<u32, Option<_>> = sites.map(|site| (site, None)).collect();
         for (edge, [site, other]) in self.edges() {

@@ -104,7 +104,7 @@ fn set_aside(directory: &Path) -> Result<PathBuf> {
         Vec::from_iter(names.iter().copied().filter(|name| directory.join(name).exists()))
     };
     for name in present(&FILES) {
-        files::replace(&backup.join(name), &fs::read_to_string(directory.join(name))?, files::PRIVATE)?;
+        durable::replace(&backup.join(name), &fs::read(directory.join(name))?, files::PRIVATE)?;
     }
     present(&FOLDERS).into_iter().try_for_each(|name| fs::rename(directory.join(name), backup.join(name)))?;
     durable::sync_folder(&backup)?;

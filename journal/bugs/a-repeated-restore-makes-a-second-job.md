@@ -1,0 +1,14 @@
+# A `restore` that is repeated before its first try is acknowledged makes a second job
+
+Class 5. Open. Found by the outside test of the operator's tools.
+
+**Seen.** One site of two could store no file. `restore` exited with 4 twice, and succeeded once there was room. The fleet then had three copies. Interrupted tries on slow disks do the same.
+Nothing is lost, and [the name leads to one of them](a-trusted-copy-shares-its-name.md). But each is proved again, until it is cancelled and forgotten.
+
+**Cause.** Each run takes a new ticket, and looks for earlier copies only in a quorum's list. That lacks a job until it is acknowledged.
+
+**Fix.** None has been built. One peer's own list would show most such jobs, but an upload that broke off would then bar its export. A ticket made from the export would name a forgotten job at the next restore.
+
+**Test.** `a_restore_that_overlaps_another_makes_no_second_job` in the end-to-end `exporting.rs` is an expected failure.
+
+**Cost.** None.
