@@ -86,6 +86,10 @@ fn a_first_phase_may_have_served_nobody() {
     };
     let plan = Solved::in_detail(town.plan().file, detail).map;
     next(&town, &[those(&plan, |own| own["phase"] == 1)]).assert_costs(1150.0);
+    let apart = ["cable", "site"].map(|kind| those(&plan, |own| own["phase"] == 1 && own["kind"] == kind));
+    known::fails("a-phase-in-layers-that-served-nobody-is-refused", "cables alone", || {
+        next(&town, &apart).assert_costs(1150.0);
+    });
 }
 
 #[test]
@@ -136,4 +140,15 @@ fn a_plans_sheet_is_read_though_its_ids_were_defused() {
     first.atlas.plan(&first.answer).write_csv(&mut sheet).unwrap();
     let import = Import { towns: Some(dataset(towns)), existing: vec![dataset(&sheet)], ..Import::default() };
     Solved::new(import.run(&Budget::unlimited()).unwrap().file).assert_costs(0.0);
+}
+
+#[test]
+fn sites_alone_drop_no_cable() {
+    let (plan, mut sites) = (street().plan(), Vec::new());
+    let drawn = plan.atlas.plan(&plan.answer);
+    drawn.write_layer(&drawn.sites, &mut sites).unwrap();
+    let dropped = compare(&plan.geojson, &sites)["total"]["dropped_metres"].as_f64();
+    known::fails("sites-alone-drop-every-cable", "metres are dropped", || {
+        assert!(dropped.is_none_or(|metres| metres == 0.0), "{dropped:?} metres are dropped");
+    });
 }
