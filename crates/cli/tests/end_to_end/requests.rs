@@ -98,6 +98,17 @@ fn a_plan_that_cannot_fit_is_refused_and_stops_no_worker() {
 }
 
 #[test]
+fn a_plan_that_only_a_larger_peer_can_write_is_not_refused_for_good() {
+    let fleet = crate::memory::fleet_of([100, 100, 1000]);
+    let job = watched(&fleet, &star_with_a_long_name(400));
+    for _ in 0..3 {
+        let (status, why) = fleet.http(0, &plan_of(&job), b"");
+        assert_eq!(status, 503, "{why}");
+    }
+    eventually("the large peer writes it", || fleet.http(2, &plan_of(&job), b"").0 == 200);
+}
+
+#[test]
 fn a_plan_that_hangs_holds_up_no_other_user_and_ends_with_its_client() {
     let fleet = peer_of(1024);
     fleet.desk.run("user add eve --role reader --keys . -o eve.toml").exits(0);

@@ -3,7 +3,7 @@
 use super::answer::{outlined, packed_file};
 use super::caller;
 use super::map_task::{Inputs, Task, from_json, unavailable};
-use super::refusal::{Outcome, bad_input};
+use super::refusal::{Outcome, Refusal, bad_input};
 use super::settings::settings;
 use super::state::State;
 use crate::answer::{Trees, with_trees};
@@ -14,10 +14,31 @@ use crate::lodgers::Outgrown;
 use crate::memory::mebibytes;
 use api::{Answer, ErrorKind, Upload};
 use bytes::Bytes;
-use protocol::{JobView, Mib};
+use protocol::{JobView, MemberView, Mib};
 use serde::Serialize;
 
+/// Any peer will do for a request about a job, so one that has a larger neighbour refuses none for good.
 pub async fn run(state: &State, task: Task, inputs: impl IntoIterator<Item = Bytes>) -> Outcome<Bytes> {
+    let is_of_a_job = !matches!(task, Task::Import);
+    match run_here(state, task, inputs).await {
+        Err(Refusal(error))
+            if is_of_a_job && error.kind == ErrorKind::TooLarge && knows_a_larger_peer(state).await? =>
+        {
+            let why = "this takes more memory than this peer has. Ask a larger peer, or use the command `gridwise`";
+            Err(ErrorKind::Unavailable.because(why).into())
+        }
+        outcome => outcome,
+    }
+}
+
+/// Machines of one model differ by a few MiB, for which no client should be sent round the fleet.
+async fn knows_a_larger_peer(state: &State) -> Outcome<bool> {
+    let own = state.memory.for_jobs();
+    let is_larger = |it: &MemberView| it.alive && it.memory.saturating_sub(own) > own / 16;
+    Ok(state.members().await?.0.iter().any(is_larger))
+}
+
+async fn run_here(state: &State, task: Task, inputs: impl IntoIterator<Item = Bytes>) -> Outcome<Bytes> {
     let inputs = [to_json(&(task, state.memory.for_jobs()))?].into_iter().chain(inputs).collect();
     let Outgrown { bytes, was_alone } = match child::run(&state.memory, caller::credential(), inputs).await {
         Ok(reply) => return Ok(reply),
