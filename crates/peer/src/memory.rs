@@ -134,6 +134,14 @@ impl Memory {
         Room { memory: self.clone(), bytes: 0 }
     }
 
+    /// The program's pages alone can be all that is allowed for an idle peer. A child would then never have had what
+    /// there is [for jobs](Self::for_jobs), and one that cannot fit would never be refused for good.
+    pub fn make_way_for_a_child(&self) {
+        if self.limit < 16 * program::bytes() {
+            program::return_pages();
+        }
+    }
+
     /// Of the whole budget.
     pub fn left(&self) -> u64 {
         self.budget.saturating_sub(self.held())

@@ -35,6 +35,7 @@ pub async fn run(memory: &Arc<Memory>, user: Option<Serial>, inputs: Vec<Bytes>)
     // It is dropped before the child is waited for, so its id is never another's.
     let lodger = memory.lodgers.admit(user, Kind::Child(id), 0);
     let _room = memory.empty_room();
+    memory.make_way_for_a_child();
     let left = memory.left();
     let allowed = Outgrown { bytes: memory.below_the_limit(left), was_alone: false };
     let (mut errors, mut words) = (errors.take(MOST_VERDICT_BYTES as u64), Vec::new());

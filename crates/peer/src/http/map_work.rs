@@ -24,7 +24,8 @@ pub async fn run(state: &State, task: Task, inputs: impl IntoIterator<Item = Byt
         Err(Refusal(error))
             if is_of_a_job && error.kind == ErrorKind::TooLarge && knows_a_larger_peer(state).await? =>
         {
-            let why = "this takes more memory than this peer has. Ask a larger peer, or use the command `gridwise`";
+            let why =
+                "this takes more memory than this peer has. Ask a larger peer, or use the command `gridwise`";
             Err(ErrorKind::Unavailable.because(why).into())
         }
         outcome => outcome,
