@@ -2,6 +2,7 @@
 
 mod access;
 mod answers;
+mod bench;
 mod booting;
 mod certificates;
 mod copied_disks;

@@ -19,7 +19,7 @@ pub struct Outcome {
     pub file: String,
     pub proved: bool,
     seconds: f64,
-    /// The answer's own figure, which tells the jobs of a batch apart.
+    /// The answer's own figure. In a batch it is also the one that counts.
     job_seconds: Option<f64>,
     peak_mib: f64,
     cost: Option<history::Cost>,
@@ -110,11 +110,13 @@ impl Bench {
             None => Some(format!("no answer: {}", reply.last_error())),
         };
         let proved = answer.as_ref().is_some_and(|answer| answer.status.is_proved());
+        let job_seconds = reply.field("seconds").as_f64();
+        let seconds = job_seconds.filter(|_| self.together).unwrap_or(reply.time.as_secs_f64());
         Ok(Outcome {
             file: row.file.clone(),
-            proved: proved && wrong.is_none() && reply.time <= self.time_limit,
-            seconds: reply.time.as_secs_f64(),
-            job_seconds: reply.field("seconds").as_f64(),
+            proved: proved && wrong.is_none() && seconds <= self.time_limit.as_secs_f64(),
+            seconds,
+            job_seconds,
             peak_mib: attempt.expense.peak_mib,
             cost: answer.as_ref().and_then(Answer::cost),
             lower_bound: answer.as_ref().and_then(Answer::lower_bound),
@@ -148,7 +150,6 @@ impl Bench {
         };
         let kills = if self.kills > 0 { format!("{:>3} kills  ", outcome.kills) } else { String::new() };
         let Outcome { file, seconds, peak_mib, .. } = outcome;
-        let seconds = outcome.job_seconds.filter(|_| self.together).unwrap_or(*seconds);
         format!(
             "{file:32} {seconds:8.2} s {peak_mib:6.0} MiB  rival {rival:>9}  cost {cost:>11}  {nodes:>9} nodes  {kills}{verdict}"
         )
