@@ -6,15 +6,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [A copy of a plan's layers forgets the rented duct that it only taps](a-copy-of-a-plans-layers-forgets-rented-duct.md) | Open |
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
-| [An unknown mark under `source` may still pass for an origin](a-mark-passes-for-an-origin.md) | Open |
+| [Beside a huge prize, `--round auto` leaves a plan no digits](a-huge-prize-takes-the-digits-of-a-plan.md) | Open |
+| [An unknown mark that is typed among known origins passes for one](a-mark-passes-for-an-origin.md) | Cannot be fixed |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
-| [A note of progress is told from a road's attribute only by its heading](a-note-of-progress-is-told-by-its-heading.md) | Open |
 | [A status in an unknown language, under an unknown heading, counts as built](a-status-in-an-unknown-language-is-built.md) | Cannot be fixed |
-| [A tariff's `any` or `all` turns its row off](a-word-for-anything-turns-a-tariff-off.md) | Open |
+| [A tariff's word for "any" in an unlisted language turns its row off](a-word-for-anything-turns-a-tariff-off.md) | Cannot be fixed |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
-| [Half of an exchange's drop is dug twice](half-an-exchanges-drop-is-dug-twice.md) | Open |
+| [Beside a plan's sites alone, `compare` says that every cable is dropped](sites-alone-drop-every-cable.md) | Open |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
 | [A banned drop took a neighbour's built one](a-ban-took-a-neighbours-built-drop.md) | Fixed |
@@ -34,18 +33,22 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
 | [`--built 1` freed cable with `abandoned=1`](a-code-for-built-freed-abandoned-cable.md) | Fixed |
 | [A plan in another format paid its fees again](a-converted-plan-paid-its-fees-again.md) | Fixed |
+| [A copy of a plan's layers forgot the rented duct that it only taps](a-copy-of-a-plans-layers-forgets-rented-duct.md) | Fixed |
 | [A cost of 1.400 was read as 1.4, though its author's other sheet had decimal commas](a-cost-of-1400-was-read-as-1-4.md) | Fixed |
 | [A Ctrl-Z stayed in the last line](a-ctrl-z-stayed-in-the-last-line.md) | Fixed |
 | [A curve left another map's plan in place](a-curve-left-another-maps-plan.md) | Fixed |
 | [A curve never asked again for a missing solve](a-curve-never-asked-again.md) | Fixed |
 | [A curve proved a coverage impossible that could be met](a-curve-sought-all-premises-on-the-wrong-part.md) | Fixed |
 | [A zipped Shapefile with a flipped bit was imported as another map](a-damaged-archive-was-another-map.md) | Fixed |
+| [Cable with a date under `decommissioned` was free](a-date-of-removal-left-cable-free.md) | Fixed |
 | [A decimal comma made two targets](a-decimal-comma-made-two-targets.md) | Fixed |
 | [An edge that was deleted by hand shifted the whole map](a-deleted-edge-shifted-the-map.md) | Fixed |
+| [AddressBase's historical addresses were served](a-demolished-house-was-served.md) | Fixed |
 | [With a reach, `--transit` and no exchange, a plan could lie in a field and meet no road](a-drop-through-a-site-met-no-road.md) | Fixed |
 | [Forbidding the road beyond a bridge joined the road before it to that bridge](a-forbidden-road-joined-a-bridge.md) | Fixed |
 | [A variant still cut a road where a forbidden side road had met it](a-forbidden-side-road-left-its-junction.md) | Fixed |
 | [A forced route was paid for beside its built cable](a-forced-route-left-its-built-cable.md) | Fixed |
+| [A plan for one site forgot that site's built drop](a-free-dead-end-hid-a-plans-only-drop.md) | Fixed |
 | [A gnomonic system had two meanings](a-gnomonic-system-had-two-meanings.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
 | [A KML attribute's shown name was passed over](a-kml-fields-shown-name-was-passed-over.md) | Fixed |
@@ -54,11 +57,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A later spelling of yes beat the first row](a-later-yes-beat-the-first-row.md) | Fixed |
 | [A layer with `kind` and `metres` passed for a plan](a-layer-passed-for-a-plan.md) | Fixed |
 | [A layer's name was taken for a level](a-layers-name-was-taken-for-a-level.md) | Fixed |
+| [An id of 16 digits in a workbook lost its last](a-long-id-in-a-workbook-was-rounded.md) | Fixed |
 | [A longer row for 1.1 priced the code 1.10](a-longer-row-took-code-1-10.md) | Fixed |
+| [`OLT` or `POP` under `source` passed for an origin](a-mark-passed-for-an-origin.md) | Fixed |
 | [A column that the user named did not count](a-named-column-did-not-count.md) | Fixed |
 | [A new exchange's old fee paid for its neighbour](a-new-exchanges-fee-paid-for-its-neighbour.md) | Fixed |
 | [A variant's new tariff lost to a row with more conditions, and "changed nothing"](a-new-tariff-lost-to-a-fuller-row.md) | Fixed |
 | [A northing under `X` moves the towns](a-northing-under-x-moves-the-towns.md) | Fixed |
+| [A note of progress was told from a road's attribute only by its heading](a-note-of-progress-is-told-by-its-heading.md) | Fixed |
 | [Beside a penalty, `--round auto` left a plan with prizes no digits](a-penalty-took-the-digits-of-a-plan.md) | Fixed |
 | [A place on a missing road named another, 600 m away](a-place-named-a-road-far-away.md) | Fixed |
 | [A formula's stored 0 was believed if the workbook said nothing of calculation](a-placeholder-with-no-word-of-calculation.md) | Fixed |
@@ -73,6 +79,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [With `--transit` and no exchange, a reach took away the plan of one site alone](a-reach-took-a-lone-sites-plan-away.md) | Fixed |
 | [A column of remarks turned its rows of tariffs off, with only a warning](a-remark-turns-a-tariff-off.md) | Fixed |
 | [A user's attribute was lost, or taken for ours](a-renamed-attribute-took-anothers-place.md) | Fixed |
+| [A restore from hard links whose backup was gone passed for the living disk at the upgrade](a-restore-whose-backup-was-gone-passed-for-the-disk.md) | Fixed |
 | [After a restore, `resume` answered with the optimum of another file](a-restored-job-resumed-as-another-problem.md) | Fixed |
 | [A ring of built cable between towns was opened where the solver chose](a-ring-between-towns-was-opened-anywhere.md) | Fixed |
 | [An area to avoid whose ring was made of several lines held nothing](a-ring-of-several-lines-held-nothing.md) | Fixed |
@@ -91,6 +98,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A coordinate system's name beat its parameters, and any number passed for EPSG's](a-systems-name-beat-its-parameters.md) | Fixed |
 | [`compare` left out every answer after a line that was none](a-table-left-out-later-answers.md) | Fixed |
 | [A table within a case lifted the bound, or stopped the checker](a-table-within-a-case-was-not-checked.md) | Fixed |
+| [A tariff above a blank row was a title, and a title with an amount was refused](a-tariff-above-a-blank-row-was-a-title.md) | Fixed |
+| [A tariff's `any` or `all` turned its row off](a-tariffs-any-turned-its-row-off.md) | Fixed |
 | [A tariff's `name` or `source` turned its row off](a-tariffs-label-turned-it-off.md) | Fixed |
 | [A cable far away could change where a town met a route that doubles back](a-tie-fell-by-the-order-of-an-index.md) | Fixed |
 | [A town beside a route was not joined to the cable that is built along it](a-town-met-only-the-first-of-two-lines.md) | Fixed |
@@ -101,6 +110,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [In Python's tree of a view, an edge had one street's length and another's course](a-views-edge-had-another-streets-course.md) | Fixed |
 | [With a reach, a wide building's built drop was dug again](a-wide-buildings-drop-was-dug-again.md) | Fixed |
 | [An edge that was added by hand was in no bill](an-added-edge-was-in-no-bill.md) | Fixed |
+| [A cable that one plan had left unbuilt made the next plan's customer pay again](an-earlier-plans-mark-charged-a-later-customer.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [An edit of a prize that sites share missed the bill](an-edit-of-a-shared-prize-missed-the-bill.md) | Fixed |
 | [An instance that was saved again lost its legend, or was refused for its start](an-editor-lost-the-legend.md) | Fixed |
@@ -112,12 +122,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
 | [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
+| [Beside a plan's cables alone, `compare` said that every site was dropped](cables-alone-dropped-every-site.md) | Fixed |
 | [A plan's cables alone pay some fees again](cables-alone-pay-some-fees-again.md) | Fixed |
 | [Exchanges marked `WAHR` or `x` were no exchanges, and `1,200` was 1 where rows leave out their last cells](cells-that-were-still-misread.md) | Fixed |
 | [`check` passed a false gap](check-passed-a-false-gap.md) | Fixed |
 | [The code 1.10 got the price of 1.1](code-1-10-got-the-price-of-1-1.md) | Fixed |
 | [Codes under `status_code` all counted as built](codes-under-status-code-were-built.md) | Fixed |
 | [`compare` lost all of a GeoPackage's sites if one had an attribute `cost`](compare-loses-all-sites.md) | Fixed |
+| [`compare` lost the sites of a plan that a GIS had saved again](compare-lost-a-converted-plans-sites.md) | Fixed |
 | [A GeoPackage's computed status was lost unsaid](computed-status-was-lost.md) | Fixed |
 | [A default in `--config` beat the command line](config-beats-the-command-line.md) | Fixed |
 | [Two costs over different sites were compared, "and that is proved"](costs-over-other-sites-compared.md) | Fixed |
@@ -154,6 +166,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A GeoPackage's generated column was left out without a word](geopackage-computed-column-dropped.md) | Fixed |
 | [A GeoPackage's key `id` lost to a column `town`, and routes joined the wrong towns](geopackage-key-is-not-the-id.md) | Fixed |
 | [One layer of a plan, or one with edited figures, was proved](half-a-plan-was-proved.md) | Fixed |
+| [Half of an exchange's drop was dug twice](half-an-exchanges-drop-is-dug-twice.md) | Fixed |
 | [Headings in two rows lost their columns](headings-in-two-rows.md) | Fixed |
 | [`infeasible` rested on one peer's word](infeasible-rested-on-one-peer.md) | Fixed |
 | [A KML's placemarks were lost for their folder or their shape](kml-placemarks-were-lost.md) | Fixed |
@@ -233,8 +246,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [A backup at a moved keeper's old address stands for that keeper](a-backup-at-a-moved-keepers-address.md) | Open |
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
-| [An export from before 0.5 can take the name from another branch of its line](an-old-export-follows-another-branch.md) | Open |
 | [A life that is shorter than one step of a root adds nothing](one-long-step-begins-again.md) | Open |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
@@ -244,6 +257,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A crash just after a deletion lost the proof that the job's successor was to get](a-crash-after-a-forget-lost-a-late-proof.md) | Fixed |
 | [A proved job left the list when its record was deleted](a-deleted-record-took-a-proved-job-off-the-list.md) | Fixed |
 | [A disk that was rolled back under its running peer was believed alone](a-disk-rolled-back-under-its-peer-had-an-heir.md) | Fixed |
+| [A `solve` that failed showed a tree that it had not saved](a-failed-solve-showed-a-tree-that-it-had-not-saved.md) | Fixed |
 | [Exact work that reached a successor with a gap late stayed on one disk](a-gap-kept-exact-work-on-one-disk.md) | Fixed |
 | [A job whose every record was torn dropped out of the list of lost jobs](a-job-with-no-record-left-is-not-listed.md) | Fixed |
 | [A keeper counted before it held the files](a-keeper-counted-before-it-held-the-files.md) | Fixed |
@@ -275,7 +289,9 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A keeper that nothing could reach kept its weight, since it answered at its old address](an-answer-from-an-old-address.md) | Fixed |
 | [What an earlier release stored was not used whole](an-earlier-release-was-not-used-whole.md) | Fixed |
 | [After `recover`, an export overwrote the last copy of a better tree](an-export-overwrote-a-better-one.md) | Fixed |
+| [An export overwrote the last record of a higher bound](an-export-overwrote-a-higher-bound.md) | Fixed |
 | [An idle peer that came back from a cut of 3 s made a sound planner throw its presolve away](an-idle-peer-ousted-a-sound-planner.md) | Fixed |
+| [An export from before 0.5 could take the name from another branch of its line](an-old-export-follows-another-branch.md) | Fixed |
 | [A stored job whose file began with `SECTION StartTree` could not be read](an-old-jobs-start-had-a-longer-name.md) | Fixed |
 | [A peer of 0.2 at a new address could not join an upgraded fleet](an-old-peer-at-a-new-address-stayed-alone.md) | Fixed |
 | [A deletion that no disk has yet frees the progress of the jobs before it](an-unsynced-forget-frees-a-lines-progress.md) | Fixed |
@@ -353,7 +369,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [Peers that have all missed a machine's revocation cannot tell it from the last of the fleet](a-thief-passes-for-an-operator.md) | Open |
+| [Peers that have all missed a machine's revocation cannot tell it from the last of the fleet](a-thief-passes-for-an-operator.md) | Cannot be fixed |
+| [A clock that went back between two `--rekey` undid a revocation](a-clock-that-went-back-reordered-the-keys.md) | Fixed |
 | [After a revocation had failed, a name could be added again while its old token worked](a-failed-revocation-let-a-name-be-added-again.md) | Fixed |
 | [After two `--rekey`s, a revocation missed the files of the first](a-second-rekeying-undid-a-revocation.md) | Fixed |
 | [`revoke` from a backup missed a credential that followed a revocation which nobody had seen](a-token-follows-an-unseen-revocation.md) | Fixed |
@@ -384,6 +401,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A blackout that also costs one disk of three, or one site's disks of two, needs an operator](a-blackout-and-a-wipe-need-an-operator.md) | Cannot be fixed |
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
 | [A bare majority refuses if the machine of one of its keepers has just rebooted](a-rebooted-keeper-makes-no-bare-majority.md) | Cannot be fixed |
+| [A peer reads a stopped job's plan from its disk though it has no room for it](a-shrunken-peer-reads-a-stopped-jobs-plan.md) | Open |
 | [A forged certificate can make the checker copy a wide clause at each edit](folds-copy-a-wide-clause.md) | Open |
 | [Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
@@ -420,6 +438,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One site with hundreds of drops kept presolve from ending](a-site-with-many-drops-stood-still.md) | Fixed |
 | [A batch was refused for want of a quorum while the fleet was taking it](a-slow-disk-fails-a-batch.md) | Fixed |
 | [A small peer of many threads outgrows its memory on another peer's tasks](a-small-helper-outgrows-its-memory.md) | Fixed |
+| [A small peer fetched a stopped job's plan that it had no room for](a-small-peer-fetched-a-stopped-jobs-plan.md) | Fixed |
 | [A crashed node's lock made a Slurm site start with empty directories](a-stale-lock-started-a-slurm-site-empty.md) | Fixed |
 | [A floor that nobody could reach stopped the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Fixed |
 | [Beside a job that must run alone, a lighter job could wait for ever](a-suspect-never-ends-its-turn.md) | Fixed |
@@ -509,35 +528,38 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
-| [A machine that is cloned from another's whole disk shares its identity](a-cloned-disk-shares-its-identity.md) | Open |
-| [A directory that is copied to a new address leaves a dead machine on the list](a-copied-directory-leaves-a-dead-machine.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [Beside another user's batch, a map gets only three quarters of its due of large machines](a-map-borrows-too-little-of-a-large-machine.md) | Open |
+| [A phase that served nobody is refused if its layers are two files](a-phase-in-layers-that-served-nobody-is-refused.md) | Open |
+| [A `restore` that is repeated before its first try is acknowledged makes a second job](a-repeated-restore-makes-a-second-job.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
-| [`restore --trust` of a job that was restored already leaves two jobs of one name](a-trusted-copy-shares-its-name.md) | Open |
 | [While a new answer waits for its file's second copy, the last one is refused too](a-waiting-answer-hides-the-last.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [With no times of birth and a dead machine, the upgrade from 0.4 waits for an operator](an-upgrade-without-births-passes-for-a-restore.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
-| [New keys bring back a site whose `site retire` was interrupted](new-keys-bring-back-a-retired-site.md) | Open |
-| [Python refuses huge floats on a fleet, for a certificate and in a study](python-refuses-huge-floats.md) | Open |
+| [A `Study` refuses huge floats](python-refuses-huge-floats.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
-| [Two origins, or two kinds of cable, need a flag](two-plain-words-need-a-flag.md) | Open |
+| [Origins or kinds of cable that are all unknown words need a flag](two-plain-words-need-a-flag.md) | Cannot be fixed |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [One user's batch of maps takes the helpers that another user's map is due](a-batch-of-maps-takes-another-users-helpers.md) | Fixed |
 | [A batch was half submitted](a-batch-was-half-submitted.md) | Fixed |
 | [On a slow line a batch's probes took the place of its files, and an upload that broke late was not sent again](a-batchs-probes-filled-its-line.md) | Fixed |
 | [After a blackout, a small peer refused for good a file that the fleet takes](a-blackout-made-a-file-too-large.md) | Fixed |
 | [A blank `location_id` was refused as a repeat](a-blank-address-id-was-a-repeat.md) | Fixed |
+| [A budget of `60.250` was refused on a map that costs 200](a-budget-of-60-250-was-refused.md) | Fixed |
 | [A built drop lost its site](a-built-drop-lost-its-site.md) | Fixed |
+| [A busy fleet took twice as long as 0.4 to leave a blackout](a-busy-fleet-was-slow-to-leave-a-blackout.md) | Fixed |
 | [On a busy machine, a peer grew by more than its test allowed](a-busy-peer-grows-by-a-mebibyte.md) | Fixed |
 | [A certificate that can never come passed for an outage](a-certificate-that-cannot-come-passed-for-an-outage.md) | Fixed |
 | [Exports gained a field, and kept their format's number](a-changed-export-kept-its-number.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
+| [The simulator lost sight of a copy that had outlived damage to its disk](a-check-lost-sight-of-a-copy.md) | Fixed |
 | [A job that was placed in another site could wait two seconds for its file](a-claim-overtook-its-job-at-the-gateway.md) | Fixed |
+| [A machine that was cloned from another's whole disk shared its identity](a-cloned-disk-shares-its-identity.md) | Fixed |
 | [Behind one address, a command stays with a peer that is cut off](a-command-stays-with-a-cut-off-peer.md) | Fixed |
+| [A directory that was copied to a new address left a dead machine on the list](a-copied-directory-leaves-a-dead-machine.md) | Fixed |
 | [A copied directory believed that it had missed a machine's revocation](a-copied-disk-took-itself-for-late.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [A crash took back a bound that `solve` had shown, and a draft that it had made](a-crash-takes-back-a-shown-bound.md) | Fixed |
@@ -548,6 +570,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A budget that Python had computed was refused](a-decimal-budget-was-refused.md) | Fixed |
 | [The simulator holds the fleet to a deletion that damage took from every disk](a-deletion-that-no-disk-kept.md) | Fixed |
 | [A long download that breaks off is not tried again](a-download-that-breaks-off-is-not-tried-again.md) | Fixed |
+| [A plan's two layers were refused where a drop stops short of its site](a-drop-that-stops-short-parted-a-plans-layers.md) | Fixed |
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
 | [A file that packs to over 1 GiB was never stored](a-file-over-a-gibibyte-was-never-stored.md) | Fixed |
 | [A file picker closed the form for a new job](a-file-picker-closed-the-form.md) | Fixed |
@@ -566,6 +589,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [During an upgrade, a job that no peer can do may wait to be set aside](a-job-waits-for-the-keepers-to-be-upgraded.md) | Fixed |
 | [A job that had lost its file barred its own export, and nothing said how to go on](a-job-without-its-file-barred-its-export.md) | Fixed |
 | [After a blackout, a keeper could send long votes abroad for a moment](a-keeper-sends-long-votes-after-a-blackout.md) | Fixed |
+| [A KML's hidden folder was read with no word of that](a-kmls-hidden-folder-was-read-unsaid.md) | Fixed |
 | [A large city showed no tree](a-large-city-showed-no-tree.md) | Fixed |
 | [One finely drawn outline kept `import` busy for minutes](a-large-outline-took-minutes.md) | Fixed |
 | [A KML's late declaration crashed the import](a-late-declaration-crashed-the-import.md) | Fixed |
@@ -586,10 +610,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer waited for ever to store the end of a job whose file was lost](a-peer-waits-to-store-an-end-without-a-file.md) | Fixed |
 | [A penalty that no plan needs refused a map with sites](a-penalty-overflowed-the-tolls.md) | Fixed |
 | [A penalty with which the tolls just fit refused a map](a-penalty-that-just-fits-refuses-a-map.md) | Fixed |
+| [A first phase that had served nobody was refused as cables alone](a-phase-that-served-nobody-was-refused.md) | Fixed |
 | [A plan as a Shapefile was taken for one from 0.3](a-plan-as-a-shapefile-was-taken-for-an-old-one.md) | Fixed |
 | [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
 | [A peer that fetched a job's answer made the job unreadable](a-refill-made-a-job-unreadable.md) | Fixed |
 | [A refused cancellation cancelled](a-refused-cancel-cancelled.md) | Fixed |
+| [A thread that the machine refused was a panic](a-refused-thread-was-a-panic.md) | Fixed |
 | [A job's record gained a field, and kept the number of 0.4's format](a-released-format-changed-under-its-number.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
 | [After a restart of every peer, answers waited for files that one site held](a-restart-makes-answers-wait-for-files.md) | Fixed |
@@ -612,11 +638,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A stream of easy jobs beside heavier searches was begun, but hardly finished](a-stream-begins-more-than-it-finishes.md) | Fixed |
 | [A stream of easy jobs now and then finishes a little less than its share](a-stream-falls-just-short-of-its-share.md) | Fixed |
 | [A job that had to run alone got no helpers for its tasks](a-suspects-tasks-had-no-helpers.md) | Fixed |
+| [A tariff for a street that the map lacks was refused](a-tariff-for-a-street-elsewhere-was-refused.md) | Fixed |
 | [A test's certificate held the fragments of a plan that had been replaced](a-test-kept-the-fragments-of-a-replaced-plan.md) | Fixed |
 | [A test of stopping within a round never stopped, and failed now and then](a-test-of-a-stop-never-stopped.md) | Fixed |
 | [A test's job went to a peer without the planted bug](a-tests-job-went-to-the-next-peer.md) | Fixed |
+| [A torn line of the audit log spoilt the first after a restart](a-torn-audit-line-spoilt-the-next.md) | Fixed |
 | [Cable was laid to a town at 0,0](a-town-at-0-0.md) | Fixed |
 | [A tree that is found as its job stops is dropped, with the work behind it](a-tree-found-at-the-stop-is-dropped.md) | Fixed |
+| [`restore --trust` of a job that was restored already left two jobs of one name](a-trusted-copy-shares-its-name.md) | Fixed |
 | [A variant's rounding grows finer each time](a-variants-rounding-grows-finer.md) | Fixed |
 | [Votes and probes waited behind a large tree](a-vote-waited-behind-a-large-tree.md) | Fixed |
 | [A job that was being watched became unreadable when its file dropped to one site](a-watched-job-became-unreadable.md) | Fixed |
@@ -629,6 +658,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The bill of a target with no plan said that it was queued](an-empty-bill-said-queued.md) | Fixed |
 | [`estimate --seconds 1` had not ended after 250 s](an-estimate-never-ended.md) | Fixed |
 | [An exchange's built drop had a customer for its site](an-exchanges-drop-was-given-to-a-customer.md) | Fixed |
+| [A plan of 0.2 with no cable was refused](an-old-plan-with-no-cable-was-refused.md) | Fixed |
 | [An urgent job waited for memory half as long as the light ones had run](an-urgent-job-waited-out-grown-turns.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [Answers waited for a refill, and an acknowledged job was denied](answers-waited-for-a-refill.md) | Fixed |
@@ -644,6 +674,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [On a slow disk, checkpoints keep the rest of a batch from being stored](checkpoints-starve-a-batch-on-a-slow-disk.md) | Fixed |
 | [`compare` matched sites by the numbers of their rows](compare-matches-sites-by-row.md) | Fixed |
 | [`compare` counted a whole straight cable as new if one end had moved by 3.3 m](compare-misses-cables-within-3-m.md) | Fixed |
+| [Routes with computed costs were refused](computed-costs-of-routes-were-refused.md) | Fixed |
 | [`certify` or `certificate` in a config beat `--no-verify`](config-certifies-against-no-verify.md) | Fixed |
 | [A key at the top of a config beat the command's own table, or stopped the command](config-table-loses-to-the-top.md) | Fixed |
 | [Behind one address, Ctrl-C in Python may leave the job running](ctrl-c-leaves-a-job-behind-one-address.md) | Fixed |
@@ -685,6 +716,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job that outgrows the small peers can make many of them run short at once](many-small-peers-try-a-large-job.md) | Fixed |
 | [`may-wipe` never freed a leaf, and a new peer denied that a machine existed](may-wipe-did-not-ask-the-fleet.md) | Fixed |
 | [R's `NA` beside `Asphalt` was refused](na-beside-asphalt-was-refused.md) | Fixed |
+| [New keys brought back a site whose `site retire` was interrupted](new-keys-bring-back-a-retired-site.md) | Fixed |
 | [`--rekey` with no `authority.toml` dropped the `--names`](new-keys-for-a-lost-authority-lost-the-names.md) | Fixed |
 | [Nine scenarios at once starved on two cores](nine-scenarios-starved-on-two-cores.md) | Fixed |
 | [No alert fired while an old machine's return stopped every list](no-alert-while-a-rival-stopped-every-list.md) | Fixed |
@@ -693,6 +725,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A link that failed as the fleet was founded left one site refusing](one-broken-link-silenced-a-site.md) | Fixed |
 | [On a remote grid whose costs span many octaves, a worker took seconds to stop](one-bucket-delays-the-stop.md) | Fixed |
 | [One large rounded job broke the page for every job](one-large-rounded-job-breaks-the-page.md) | Fixed |
+| [`bench --together` called a whole batch unproved if one job was](one-late-job-unproved-its-whole-batch.md) | Fixed |
 | [On a cover of 50,000 terminals one round of the cut LP kept all other methods waiting](one-round-of-the-lp-takes-a-minute.md) | Fixed |
 | [One submission that reached two peers at once was searched twice](one-ticket-two-roots.md) | Fixed |
 | [Ordinary exports were refused](ordinary-exports-were-refused.md) | Fixed |
@@ -734,6 +767,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The only partitions of real peers passed without being played](scenarios-pass-unplayed.md) | Fixed |
 | [On machines of unequal size a user got a third of her due, or half as much again](shares-counted-machines-and-not-threads.md) | Fixed |
 | [A user who was due half of the fleet got 7%](shares-were-fair-only-at-one-peer.md) | Fixed |
+| [Most signs of currencies, and a plan's own defused ids, were refused](signs-and-defused-ids-were-refused.md) | Fixed |
 | [A SIGTERM was lost while a peer started itself again](sigterm-is-lost-in-a-restart.md) | Fixed |
 | [A peer that was told to stop before it served died of the signal](sigterm-kills-a-starting-peer.md) | Fixed |
 | [A small job waited for three presolves that were slow to yield](small-jobs-waited-for-lingering-workers.md) | Fixed |
@@ -751,7 +785,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The page parsed every rounded job again](the-page-parsed-every-rounded-job-again.md) | Fixed |
 | [Behind one address, the page stayed with a peer that was cut off](the-page-stayed-with-a-cut-off-peer.md) | Fixed |
 | [The page waited up to an hour for a frozen peer](the-page-waited-for-a-frozen-peer.md) | Fixed |
+| [The page's short requests waited two minutes on a frozen peer](the-page-waited-two-minutes-on-a-frozen-peer.md) | Fixed |
+| [Some of the form's complaints named flags](the-pages-newer-refusals-named-flags.md) | Fixed |
 | [The program's own pages filled a peer with the least `--memory`](the-program-filled-the-smallest-peer.md) | Fixed |
+| [The searches of a proof's gaps were not held to twice the job](the-rounds-of-a-proofs-gaps-had-no-limit.md) | Fixed |
 | [The smallest job of a batch now and then pays for another job's turn](the-smallest-job-pays-for-anothers-turn.md) | Fixed |
 | [After some use, a peer with the least `--memory` asks no larger one for a job's edges](the-smallest-peers-cannot-ask-for-edges.md) | Fixed |
 | [After an upgrade from 0.3, a fleet was dark for two syncs a job](the-upgrade-converted-before-it-served.md) | Fixed |
@@ -766,5 +803,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [what-if dropped its phases unsaid](what-if-dropped-phases-unsaid.md) | Fixed |
 | [An original with no plan had no proved variant](what-if-of-an-infeasible-original.md) | Fixed |
 | [`what-if` read a pipe twice](what-if-read-a-pipe-twice.md) | Fixed |
+| [Windows line ends in one file of keys stopped every revocation](windows-line-ends-locked-the-keys.md) | Fixed |
 | [On a real graph, throughput counted as under 90% while every worker was busy](work-has-no-one-unit.md) | Fixed |
 | [A clock that had been ahead pinned a machine to its old address](wrong-clock-spoils-the-machine-list.md) | Fixed |
