@@ -10,4 +10,4 @@ Class 2. Fixed.
 
 **Test.** `a_clone_does_not_stand_for_a_holder_that_is_only_cut_off` in the simulator, and the table in `seal.rs`.
 
-**Cost.** Copying two of three sites to new addresses at once, while the third stays, now takes `gridwise recover`. One site at a time does not.
+**Cost.** Copying two of three sites to new addresses at once, while the third stays, now takes `gridwise recover`. One site at a time does not. [The same holds for copies at their old addresses](a-backup-at-a-moved-keepers-address.md).

@@ -48,7 +48,7 @@ impl Identities {
         // Without its record of the keepers, a disk has forgotten the proposals that it vouched for.
         for (identity, is_doubted) in [(noted, noted != last), (last, false)] {
             let is_new = |identity: &Identity| formers.iter().all(|former| former.identity != *identity);
-            let former = |identity| Former { identity, is_doubted, lost: BTreeSet::new() };
+            let former = |identity| Former { identity, is_doubted, lost: BTreeSet::new(), is_original: true };
             formers.extend(identity.filter(is_new).map(former));
         }
         // And its floors, which may have been all that told of a job that it lost before.
@@ -57,6 +57,7 @@ impl Identities {
         }
         for former in &mut formers {
             former.is_doubted |= is_copy || last.is_none();
+            former.is_original &= !is_copy;
             former.lost.extend(&lost);
         }
         formers.retain(|former| former.identity != out.identity() && former.lost.len() <= MOST_LOST_JOBS);

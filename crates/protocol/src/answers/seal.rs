@@ -158,11 +158,16 @@ impl Disks {
         let is_in_place = |keeper: &Process| {
             present.iter().any(|one| one.peer == keeper.peer && self.has_disk_of(one, keeper))
         };
-        // The original of a copy that runs elsewhere may only be cut off. That is taken for a move if all disks are copies.
-        let is_sound = |keeper: &Process| evidence(keeper) >= Evidence::Restarted;
-        let may_be_a_clone = |keeper: &Process| evidence(keeper) == Evidence::Doubted && !is_in_place(keeper);
+        let is_copied = |keeper: &Process| {
+            let mut formers = present.iter().flat_map(|one| self.formers(one));
+            formers.any(|former| former.identity == keeper.identity && !former.is_original)
+        };
+        // A copy's original may only be cut off, at its own address or at another. If all disks are copies, they are believed.
+        let may_be_a_clone = |keeper: &Process| {
+            evidence(keeper) == Evidence::Doubted && (is_copied(keeper) || !is_in_place(keeper))
+        };
         let passes_over_an_original = epoch.keepers().iter().any(may_be_a_clone)
-            && epoch.keepers().iter().any(is_sound)
+            && epoch.keepers().iter().any(|keeper| is_held(keeper) && !may_be_a_clone(keeper))
             && !self.sound_ones_meet_every_quorum(epoch, present, job);
         self.leave_none_unheard(epoch, present)
             && !passes_over_an_original
@@ -221,7 +226,8 @@ mod tests {
 
     const JOBS: [JobId; 2] = [Digest([0; 16]), Digest([1; 16])];
 
-    /// A letter for each keeper: steady, an heir, restarted, copied, copied and moved, wiped, absent, or the number of a job that it has lost.
+    /// A letter for each keeper: steady, an heir, restarted, copied, copied and moved, wiped, absent, with a damaged
+    /// record of the keepers, or the number of a job that it has lost.
     fn seal(sites: [&str; 3], is_final: bool) -> Option<BTreeSet<JobId>> {
         let epoch = Epoch::first(Epoch::keepers_for_test(sites.map(|site| site.len() as u16)));
         let (mut disks, mut present) = (Disks::default(), Vec::new());
@@ -230,9 +236,9 @@ mod tests {
             let mut renamed = Process { identity: Identity(!keeper.identity.0), ..restarted };
             renamed.peer.address.set_port(keeper.peer.address.port() + 100 * u16::from(state == 'm'));
             let lost = state.to_digit(10).map(|job| JOBS[job as usize]).into_iter().collect();
-            let is_doubted = matches!(state, 'c' | 'm');
+            let (is_doubted, is_original) = (matches!(state, 'c' | 'm' | 'd'), !matches!(state, 'c' | 'm'));
             if is_doubted || state.is_numeric() {
-                let formers = vec![Former { identity: keeper.identity, is_doubted, lost }];
+                let formers = vec![Former { identity: keeper.identity, is_doubted, lost, is_original }];
                 disks.hear(renamed, &Past { formers, ..Past::default() });
             } else if state == 'h' {
                 disks.hear(restarted, &Past { ancestors: vec![keeper.incarnation], ..Past::default() });
@@ -255,7 +261,17 @@ mod tests {
     #[test]
     fn a_copy_at_another_address_does_not_stand_for_an_original_that_may_be_the_last_holder() {
         assert!(!can_seal(["m", "w", "s"], false) && !can_seal(["mmm", "mmm", "sss"], false));
-        for sites in [["m", "m", "m"], ["m", "c", "c"], ["c", "c", "s"], ["m", "r", "r"], ["m", "s", ""]] {
+        for sites in [["m", "m", "m"], ["m", "c", "c"], ["m", "r", "r"], ["m", "s", ""]] {
+            assert!(can_seal(sites, false), "{sites:?}");
+        }
+    }
+
+    #[test]
+    fn nor_does_a_copy_in_its_place_since_the_original_may_have_moved() {
+        for sites in [["c", "c", "s"], ["c", "c", "d"], ["c", "0", "r"], ["ccc", "ccc", "rrr"]] {
+            assert!(!can_seal(sites, false), "{sites:?}");
+        }
+        for sites in [["c", "r", "r"], ["c", "r", ""], ["d", "d", "r"], ["d", "d", "d"]] {
             assert!(can_seal(sites, false), "{sites:?}");
         }
     }

@@ -1,6 +1,7 @@
 //! Tests of how far a keeper's disk is believed after a restart.
 
 use super::keepers::{Trial, fleet};
+use super::recoveries::asks_for_a_recovery_which_loses_nothing;
 use super::stage::{Stage, job};
 use crate::world::Damage;
 use protocol::{Bytes, JobId, Key, Reply, Request, Status};
@@ -253,16 +254,21 @@ fn an_empty_machine_at_the_address_of_a_holder_that_has_moved_does_not_stand_for
 
 #[test]
 fn nor_does_its_backup_at_that_address() {
-    known::fails("a-backup-at-a-moved-keepers-address", "taken back", || {
-        a_holder_that_is_cut_off_is_waited_for(|fleet, backups, job| {
-            fleet.world.crash(0, Damage::None);
-            fleet.world.relocate(&[0, 3], true);
-            for (machine, backup) in [3, 1].into_iter().zip(backups) {
-                roll_back(fleet, machine, job, backup);
-                mark_as_copy(fleet, machine);
-            }
-        })
+    a_holder_that_is_cut_off_is_waited_for(|fleet, backups, job| {
+        fleet.world.crash(0, Damage::None);
+        fleet.world.relocate(&[0, 3], true);
+        for (machine, backup) in [3, 1].into_iter().zip(backups) {
+            roll_back(fleet, machine, job, backup);
+            mark_as_copy(fleet, machine);
+        }
     });
+}
+
+#[test]
+fn two_sites_that_are_restored_at_once_ask_for_a_recovery_which_loses_nothing() {
+    let mut trial = Trial::begin(fleet(1));
+    black_out(&mut trial, |fleet| (0..2).for_each(|machine| mark_as_copy(fleet, machine)), &[]);
+    asks_for_a_recovery_which_loses_nothing(&mut trial);
 }
 
 #[test]

@@ -27,7 +27,7 @@ fn both_parts_keep_what_they_have_acknowledged_beside_each_other() {
     });
 }
 
-fn asks_for_a_recovery_which_loses_nothing(trial: &mut Trial) {
+pub fn asks_for_a_recovery_which_loses_nothing(trial: &mut Trial) {
     trial.fleet.wait(15.0);
     let reply = trial.fleet.ask(0, Request::Status { job: trial.job, seen: None });
     assert!(format!("{reply:?}").contains("gridwise recover"), "{reply:?}");

@@ -361,7 +361,8 @@ impl Fleet {
         }
         if matches!(damage, Damage::Restored | Damage::Rotten) {
             let is_doubted = damage == Damage::Restored;
-            formers.push(Former { identity: process.identity, is_doubted, lost: BTreeSet::new() });
+            let (identity, lost) = (process.identity, BTreeSet::new());
+            formers.push(Former { identity, is_doubted, lost, is_original: !is_doubted });
             formers.iter_mut().for_each(|former| former.lost.extend((!is_doubted).then_some(JOB)));
         }
         if !matches!(damage, Damage::None | Damage::RolledBack) {

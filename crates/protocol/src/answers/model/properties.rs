@@ -180,7 +180,8 @@ fn heirs_outvote_a_snapshot() {
 #[test]
 fn copies_mislead_only_once_no_holder_is_left() {
     four().with_crashes(2, &[Damage::Restored]).allows_only(&[BOTH_ANSWERED]);
-    three().with_crashes(2, &[Damage::Restored]).allows_only(&[BOTH_ANSWERED, OLD_DISK]);
+    three().with_crashes(2, &[Damage::Restored]).allows_only(&[BOTH_ANSWERED]);
+    Fleet { is_staged: true, ..three() }.with_crashes(3, &[Damage::Restored]).finds(OLD_DISK);
 }
 
 #[test]

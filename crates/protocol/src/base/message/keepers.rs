@@ -1,5 +1,6 @@
 //! Questions to the keepers, and changes of who they are.
 
+use crate::base::disk_format::since;
 use crate::base::epochs::Epochs;
 use crate::base::read_backs::Occasion;
 use crate::base::tuning::PAGE_MARKS;
@@ -141,6 +142,9 @@ pub struct Former {
     pub is_doubted: bool,
     /// The jobs whose records were damaged.
     pub lost: BTreeSet<JobId>,
+    /// The disk has shown no sign of being a copy, so any doubt is for damage alone.
+    #[serde(deserialize_with = "since::<12, _, _>")]
+    pub is_original: bool,
 }
 
 /// What a peer's own probes and writes have found.
