@@ -10,6 +10,6 @@ Class 1. Fixed. Found by the outside test of the fix for notes of progress.
 An older plan has no list. There a column is the roads' if no drop has it, and each cable has what the road under it says (`import/inherited.rs`). If the roads say otherwise, and the column would make a cable unbuilt, `import` asks.
 A prefix alone was weighed: it cannot tell `cycleway=proposed` from a planner's `works=pending` unless every attribute is renamed. To list the values too needs no prefix, but a GIS rewrites dates and flags, which would pass for edits.
 
-**Test.** `a_roads_own_flag_is_no_note_of_progress` and the four tests after it in `crates/maps/tests/imports/progress.rs`, one on a plan that 0.4 wrote. `laws/built.rs` does the same for random maps.
+**Test.** `a_roads_own_flag_is_no_note_of_progress` and the tests after it in `crates/maps/tests/imports/progress.rs`, one on a plan that 0.4 wrote. `laws/built.rs` does the same for random maps.
 
 **Cost.** One more column, and new names for a few. A planner's column is asked about wherever a layer's would be. An older plan's notes must be named if no drop has one. So must notes that are written over a road's own column, such as `state`.

@@ -12,6 +12,7 @@ use crate::read::table::{Hints, yes_or_no};
 use crate::read::tags::progress::{self, is_heading_of, is_named};
 use crate::read::word::is_blank;
 use crate::roads::ways::Ways;
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 /// Makes each of a file's cables list its road's columns. Returns those that may be a planner's, or an earlier survey's.
@@ -51,22 +52,32 @@ pub fn settle(
     let under = ways_under(on_roads.iter().map(|own| &cables[own.0].0), roads)?;
     let mut others = Vec::from_iter(open.iter().filter(|&name| on_drops.contains(name)).cloned());
     open.retain(|name| !on_drops.contains(name));
-    let mut is_known = HashMap::<String, bool>::default();
+    let headings = LazyCell::new(|| {
+        let mut all = BTreeSet::new();
+        for fields in roads.ways.iter().map(|way| way.attributes.fields()) {
+            all.extend(fields.iter().map(|own| own.0.to_owned()));
+        }
+        all
+    });
+    let mut known = HashMap::<String, bool>::default();
+    let mut is_known = |name: &String| {
+        *known.entry(name.clone()).or_insert_with(|| headings.iter().any(|own| is_of(name, own)))
+    };
     for (&(number, is_on_road), ways) in on_roads.iter().zip(under) {
         let fields = cables[number].1.attributes.fields();
         let ways = Vec::from_iter(ways.into_iter().map(|way| roads.ways[way].attributes.fields()));
         let differing = open.extract_if(.., |name| match fields.text(&[name]) {
             None if !is_on_road || ways.is_empty() => false,
             // The roads have been drawn anew.
-            Some(_) if ways.is_empty() => !*is_known.entry(name.clone()).or_insert_with(|| {
-                roads.ways.iter().any(|way| values(&way.attributes.fields(), name).next().is_some())
-            }),
+            Some(_) if ways.is_empty() => !is_known(name),
             own => !ways.iter().any(|road| agrees(own.as_deref().unwrap_or_default(), road, name)),
         });
         others.extend(differing);
     }
     let mut doubtful = HashSet::from_iter(others.iter().cloned());
     doubtful.retain(|name| !on_drops.contains(name) && !is_named(name, hints));
+    // A new survey may give a road another surface.
+    open.extend(doubtful.extract_if(|name| progress::is_plain(name) && is_known(name)));
     if hints.columns.choice(STATUS, |_| false) == Some(None) {
         open.extend(doubtful.drain());
     }
@@ -103,12 +114,9 @@ fn ways_under<'a>(
     Ok(under)
 }
 
-/// Of those of a road's attributes that a plan would have under this heading.
-fn values(road: &Fields, heading: &str) -> impl Iterator<Item = String> {
-    let is_it = move |name: &str| {
-        is_heading_of(heading, name) || is_heading_of(heading, &format!("{ROAD_PREFIX}{name}"))
-    };
-    road.iter().filter(move |own| is_it(own.0)).map(|own| Fields::plain(own.1))
+/// Whether a plan would have a road's attribute under this heading.
+fn is_of(heading: &str, name: &str) -> bool {
+    is_heading_of(heading, name) || is_heading_of(heading, &format!("{ROAD_PREFIX}{name}"))
 }
 
 /// A cable lists the values of all its roads, and each format has its own way to write a yes.
@@ -120,6 +128,6 @@ fn agrees(own: &str, road: &Fields, heading: &str) -> bool {
                 || yes_or_no(own).is_some_and(|flag| yes_or_no(item) == Some(flag))
         })
     };
-    let mut all = values(road, heading).peekable();
+    let mut all = road.iter().filter(|own| is_of(heading, own.0)).map(|own| Fields::plain(own.1)).peekable();
     (all.peek().is_none() && is_listed("")) || all.any(|text| text.split(';').map(str::trim).all(is_listed))
 }

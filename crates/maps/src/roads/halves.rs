@@ -74,7 +74,10 @@ fn built_parts(
         if ends.iter().any(|end| end.1 > TOUCH_METRES) || far.metres - near.metres <= TOUCH_METRES {
             continue;
         }
-        let begins_at = |place: &&Place| place.metres(near.spot.at) <= TOUCH_METRES;
+        // A building's own drop leaves it at once.
+        let onward = earth::between(leg, (near.metres + 2.0 * TOUCH_METRES) / length);
+        let begins_at =
+            |place: &&Place| place.metres(near.spot.at) <= TOUCH_METRES && place.metres(onward) > 0.0;
         if near.metres <= TOUCH_METRES || !places.around(near.spot.at, TOUCH_METRES)?.iter().any(begins_at) {
             parts.push(part);
         }

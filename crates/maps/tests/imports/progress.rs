@@ -104,6 +104,29 @@ fn a_note_of_progress_counts_under_a_heading_that_roads_have() {
 }
 
 #[test]
+fn only_a_date_counts_as_a_yes() {
+    for date in
+        ["2026", "20260301", "1.3.26", "03/2026", "2026-03-01T09:30:00.000Z", "1-Mar-26", "March 1, 2026"]
+    {
+        noted(street(TARIFFS), "built", [json!(date), json!(null)]).plan().assert_costs(REST);
+    }
+    noted(street(TARIFFS), "built", [json!("2026-03-01"), json!("0.0000")]).plan().assert_costs(REST);
+    for doubt in ["planned 2027", "no, due 2027", "Q3 2027", "0000-00-00", "1899-12-30", "33.33"] {
+        let fault = noted(street(TARIFFS), "built", [json!("2026-03-01"), json!(doubt)]).fault();
+        assert!(fault.contains(&format!("`built` is `{doubt}`")), "{fault}");
+    }
+}
+
+#[test]
+fn a_note_counts_beside_a_roads_column_that_begins_alike() {
+    for (of_road, name) in [("installed_by", "installed"), ("build_date_source", "build_date")] {
+        let town = flagged(json!({of_road: "city"}));
+        let existing = edited(in_full(&town), |own| own[name] = json!(own["to"] != "b"));
+        Town { existing, ..town }.plan().assert_costs(REST);
+    }
+}
+
+#[test]
 fn a_column_that_is_named_for_the_roads_is_a_note_only_if_it_was_written_over() {
     let mut town = flagged(json!({"works": "pending"}));
     town.hints.columns = Renames::parse(&["status=works".to_owned()]).unwrap();
@@ -141,7 +164,18 @@ fn the_roads_say_which_columns_of_an_older_plan_are_theirs() {
     let all = plan["features"].as_array().unwrap().iter().map(|own| &own["properties"]);
     let drop = all.filter(|own| own["to"] == "b").map(|own| own["cost"].as_f64().unwrap()).sum::<f64>();
     let note = |own: &mut Value| own["built"] = json!(own["to"] != "b");
-    Town { existing: edited(plan, note), ..town.clone() }.plan().assert_costs(drop + 150.0);
+    Town { existing: edited(plan.clone(), note), ..town.clone() }.plan().assert_costs(drop + 150.0);
+
+    // A new survey may say otherwise of what is no status.
+    let surveyed = |own: &mut Value| {
+        if own["class"] != "drop" {
+            own["surface"] = json!(if own["from"] == "x" { "pavé" } else { "béton" });
+            own["cycleway"] = json!("proposed");
+        }
+    };
+    let (head, now) = (",built,complete,resurfacing_status,surface,cycleway", ",enrobé,lane");
+    let anew = roads(head, &format!(",yes,Y,planned{now}"), &format!(",,Y,{now}"));
+    Town { roads: anew.into(), existing: edited(plan, surveyed), ..town.clone() }.plan().assert_costs(0.0);
 
     town.roads = roads("", "", "").into();
     assert!(town.fault().contains("--column status=none"));
@@ -233,5 +267,24 @@ fn the_next_quarter_goes_on_from_half_of_an_exchanges_drop() {
             let last = Town { more_existing: Some(layer([more])), ..town.clone() }.plan().cost;
             assert!((last - rest).abs() < 3.0, "parts {set:b}, and one more: {last} for {rest}");
         }
+    }
+}
+
+#[test]
+fn a_built_part_of_a_drop_may_begin_under_a_building() {
+    let sites = [("x", [0.0, 200.0]), ("a", [0.0, 80.0]), ("c", [150.0, 0.0])];
+    let sites = sites.map(|(id, at)| point(at, json!({"id": id, "source": id == "x"})));
+    let town = Town {
+        sites: layer(sites.into_iter().chain([area([-4.0, 96.0], [4.0, 104.0], json!({"id": "hall"}))])),
+        rules: Rules { reach: Some(20.0), ..Rules::default() },
+        ..street("class,price\ndrop,90\n*,50\n")
+    };
+    let whole = town.plan();
+    for part in
+        whole.map["features"].as_array().unwrap().iter().filter(|own| own["properties"]["status"] == "new")
+    {
+        let rest = whole.cost - part["properties"]["cost"].as_f64().unwrap();
+        let next = Town { existing: Some(layer([part.clone()])), ..town.clone() }.plan().cost;
+        assert!(next < rest + 2.0, "{next} for {rest}, with {part}");
     }
 }
