@@ -9,7 +9,7 @@ Class 1. Cannot be fixed. Found by the outside test of the readers' fixes.
 **What is mended.** To find no word of a status shows nothing in a language that the lists lack. So a file with letters that English lacks, and with no known heading, is refused
 if a column sorts its cables by two to six words that no tariff asks for. That finds `käytössä`, `plánováno` and `計画`.
 A `name` or a `description`, which a KML has in any language, no longer turns that off if such a word has those letters and no capital.
-The word for a status is one to a language, where its values are many. So `tila`, `stav`, `stan`, `durum` and their like are known as headings, and a few kinds or codes under one are refused in any alphabet. So are values with no capital under `estado` or `stato`.
+The word for a status is one to a language, where its values are many. So `tila`, `stav`, `stan`, `durum` and their like are known as headings, and a few kinds or codes under one are refused in any alphabet. [So is a single one, and those with capitals](a-status-with-a-capital-was-built.md).
 
 **Why the rest cannot be.** Take the same lines with `kaupunki` and `valtio` (city and state) under `omistaja` (owner). That is cable with no status, which must be read.
 The two files have one shape, one alphabet and one language, so no rule of structure tells them apart, nor one that detects the language. Only a Finnish dictionary does, and none helps with the codes `1` and `2`.

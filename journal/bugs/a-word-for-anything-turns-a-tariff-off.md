@@ -4,7 +4,7 @@ Class 1. Cannot be fixed. Found by the outside test of the readers' fixes.
 
 **Seen.** `track,yoyote,2` beside `*,*,9` prices no track. `import` and the answer say that a tariff prices nothing.
 
-**Cause.** The word is taken for a value. [It is not](a-tariffs-any-turned-its-row-off.md) if it is listed, or fills a whole row, or [stands in a row for drops](na-in-a-tariff-has-two-readings.md).
+**Cause.** The word is taken for a value. [It is not](a-tariffs-any-turned-its-row-off.md) if it is listed, also [in a phrase](a-tariffs-list-or-plural-priced-nothing.md), or fills a whole row, or [stands in a row for drops](na-in-a-tariff-has-two-readings.md).
 
 **Why it cannot be.** But for that word, the sheet is the same as one with `track,sett,2` on a map with no such track, which must be read, since one sheet serves many maps.
 No list of surfaces would tell them apart under a heading such as `zone`. So both are read, or both are refused.

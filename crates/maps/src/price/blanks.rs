@@ -5,8 +5,9 @@
 use super::barriers::Barrier;
 use super::doubts::OF_ROADS;
 use super::fees::Fees;
+use super::phrases;
 use super::row::{CROSSES, DROP, EXISTING, Kinds, Tariff, is_class, is_implied, says};
-use super::tariffs::{Doubt, OtherReading, Tariffs};
+use super::tariffs::{Doubt, MOST_ROWS, OtherReading, Tariffs};
 use crate::error::quote;
 use crate::hashing::HashSet;
 use crate::read::ledger::Account;
@@ -38,6 +39,17 @@ fn looks_blank(word: &str) -> bool {
 
 pub fn may_be_any(word: &str) -> bool {
     is_among(ANYTHING, word) || is_among(THE_REST, word)
+}
+
+/// As `all other roads` is, `any surface`, or the wildcard of SQL or of a regular expression.
+fn is_a_phrase_for_any((name, text): &Cell) -> bool {
+    let is_idle = |word: &str| {
+        let word = word.to_lowercase();
+        phrases::is_filler(&word) || word == "the" || word.starts_with(&**name)
+    };
+    ["%", ".*"].contains(&&**text)
+        || (phrases::words(text).any(may_be_any)
+            && phrases::words(text).all(|own| may_be_any(own) || is_idle(own)))
 }
 
 /// Whether it is a word for anything, under a heading whose values are well known and have no such word.
@@ -120,9 +132,10 @@ impl Tariffs {
     pub(super) fn other_reading(&self, usual: &Usual) -> Option<Box<OtherReading>> {
         let idle = idle_cells(&self.rows, self.kinds.as_deref());
         let last_resort = words_of_the_last_resort(&self.rows, usual);
-        let may_be_any = |word: &str| may_be_any(word) || last_resort.contains(&word.to_lowercase());
-        let is_doubtful = |cell: &Cell| looks_blank(&cell.1) || idle.contains(cell) || may_be_any(&cell.1);
-        self.rows.iter().flat_map(|row| &row.conditions).any(is_doubtful).then_some(())?;
+        let may_be_any = |cell: &Cell| {
+            may_be_any(&cell.1) || is_a_phrase_for_any(cell) || last_resort.contains(&cell.1.to_lowercase())
+        };
+        let is_doubtful = |cell: &Cell| looks_blank(&cell.1) || idle.contains(cell) || may_be_any(cell);
         let keys = BTreeSet::from_iter(self.rows.iter().map(Tariff::key));
         let (mut tariffs, mut doubts) = (self.clone(), Vec::new());
         for row in &mut tariffs.rows {
@@ -131,12 +144,36 @@ impl Tariffs {
             if !keys.contains(&rest.key()) {
                 doubts.extend(cells.into_iter().map(|cell| Doubt {
                     row: row.row,
-                    is_value_if_met: usual.with_empty.contains(&*cell.0) || may_be_any(&cell.1),
+                    is_value_if_met: usual.with_empty.contains(&*cell.0) || may_be_any(&cell),
+                    is_phrase: false,
                     cell,
                 }));
                 *row = rest;
             }
         }
+        let mut meant = Vec::new();
+        for row in &tariffs.rows {
+            let mut readings = vec![row.clone()];
+            for (place, cell) in row.conditions.iter().enumerate().filter(|own| !is_doubtful(own.1)) {
+                let meanings = phrases::meanings(cell);
+                let with = |(row, value): (&Tariff, &String)| {
+                    let mut row = row.clone();
+                    row.conditions[place].1.clone_from(value);
+                    row
+                };
+                let pairs = readings.iter().flat_map(|row| meanings.iter().map(move |value| (row, value)));
+                let room = MOST_ROWS.saturating_sub(meant.len() + readings.len());
+                readings.extend(Vec::from_iter(pairs.take(room).map(with)));
+                let doubt =
+                    || Doubt { row: row.row, cell: cell.clone(), is_value_if_met: true, is_phrase: true };
+                doubts.extend((!meanings.is_empty()).then(doubt));
+            }
+            // Beside a row for one of its items, a list is for the roads that have all of it.
+            if !readings[1..].iter().any(|own| keys.contains(&own.key())) {
+                meant.extend(readings.into_iter().skip(1));
+            }
+        }
+        tariffs.rows.extend(meant);
         tariffs.rows.sort_by_key(|row| row.row);
         tariffs.sort();
         (!doubts.is_empty()).then(|| Box::new(OtherReading { tariffs, doubts }))
@@ -155,6 +192,12 @@ impl Tariffs {
             tally.disputed.contains(&own.row) && !(own.is_value_if_met && met.contains(&own.cell))
         };
         match other.doubts.iter().filter(is_open).min_by_key(|own| own.row) {
+            Some(Doubt { row, cell: (name, word), is_phrase: true, .. }) => Err(format!(
+                "row {row}, column {}: no road here has {}, but it may stand for what some have, or for `drop`, and the prices \
+                 differ. Give each value a row of its own, spelt as the map has it",
+                quote(name),
+                quote(word)
+            )),
             Some(Doubt { row, cell: (name, word), .. }) => Err(format!(
                 "row {row}, column {}: {} may be a value, or a blank that matches anything, and the prices differ. For a blank, \
                  write `*`. For a value, add the same row with `*` there, and the price of the others",

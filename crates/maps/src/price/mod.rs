@@ -8,6 +8,7 @@ mod doubts;
 mod fees;
 pub mod ground;
 mod labels;
+mod phrases;
 pub mod quote;
 mod readings;
 pub mod role;

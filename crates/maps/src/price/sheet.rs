@@ -1,9 +1,10 @@
 //! A sheet has a column of prices, and its other columns say which roads each is for.
 
 use super::blanks::{self, Usual};
-use super::fees::{self, Fees};
-use super::row::{DEAREST, DROP, EXISTING, NEVER, Tariff};
-use super::tariffs::Tariffs;
+use super::fees::Fees;
+use super::phrases;
+use super::row::{DEAREST, EXISTING, NEVER, Tariff};
+use super::tariffs::{MOST_ROWS, Tariffs};
 use crate::error::quote_all;
 use crate::read::sheet::columns::{PRICE, REMARKS};
 use crate::read::table::{Numbers, Row, Table};
@@ -15,16 +16,13 @@ pub const ANY: &[&str] = &["", "*"];
 /// These mean anything too, but only in a sheet that has no row for anything. They may be a road's own words.
 const REST: &[&str] = &["default", "other"];
 
-/// Every road is held against every row.
-const MOST_ROWS: usize = 1000;
-
 impl Tariffs {
     /// A bad row fails the import, since it may be meant for any number of roads.
     pub fn read(table: Table, budget: &Budget) -> Result<Self, ImportError> {
         let fault = |fault: String| Err(ImportError::in_file(table.file, fault));
         table.require(&[PRICE])?;
         let titles = table.priced_titles();
-        let is_ours = |class: &str| ["*", DROP, EXISTING].contains(&class) || fees::CLASSES.contains(&class);
+        let is_ours = |class: &str| ["*", EXISTING].contains(&class) || phrases::our_class(class).is_some();
         if let Some((_, stray)) =
             titles.iter().find(|own| is_ours(&own.0) || is_blank(&own.0) || blanks::may_be_any(&own.0))
         {
@@ -49,6 +47,7 @@ impl Tariffs {
         let has_class = table.headings.iter().any(|heading| CLASS.contains(&&**heading));
         let kinds = attributes.first().filter(|_| !has_class).map(|&place| table.headings[place].clone());
         let usual = usual(&table, &attributes);
+        phrases::respell_ours(&mut rows, table.account);
         blanks::drop_sure_ones(&mut rows, kinds.as_deref(), &usual, table.account);
         let fees = Fees::take(&mut rows, kinds.as_deref())
             .map_err(|fault| ImportError::in_file(table.file, fault))?;

@@ -12,6 +12,9 @@ use crate::read::report::{Kind, Report};
 use crate::read::table::yes_or_no;
 use serde::{Deserialize, Serialize};
 
+/// Every road is held against every row.
+pub(super) const MOST_ROWS: usize = 1000;
+
 /// Costs are kept to hundredths, or as much finer as it takes for a centimetre to cost something.
 const PLACES: std::ops::RangeInclusive<u32> = 2..=8;
 
@@ -36,7 +39,7 @@ pub struct Tariffs {
     pub(super) titles: Vec<(String, String)>,
 }
 
-/// The sheet, if its doubtful words are blanks.
+/// The sheet, if its doubtful words are blanks, and its lists and phrases stand for plain values.
 #[derive(Clone)]
 pub(super) struct OtherReading {
     pub tariffs: Tariffs,
@@ -50,6 +53,8 @@ pub(super) struct Doubt {
     pub cell: (String, String),
     /// Whether a road that has the word settles it. No program wrote it for a blank then.
     pub is_value_if_met: bool,
+    /// Whether it may stand for other values, and not for a blank.
+    pub is_phrase: bool,
 }
 
 #[derive(Clone, Copy)]

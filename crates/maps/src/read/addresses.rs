@@ -18,8 +18,13 @@ const POSITIONS: [&str; 4] = ["logement", "cage d’escalier", "bâtiment", "ent
 const POSITION: &str = "position";
 
 /// AddressBase keeps a row of each property that is gone. These codes say so, also under a Shapefile's short heading.
-const HISTORICAL: [(&str, &str); 4] =
-    [("logical_status", "8"), ("logical_st", "8"), ("blpu_logical_status", "8"), ("blpu_state", "4")];
+const HISTORICAL: [(&str, &str); 5] = [
+    ("logical_status", "8"),
+    ("logical_st", "8"),
+    ("blpu_logical_status", "8"),
+    ("blpu_state", "4"),
+    ("state", "4"),
+];
 const PARENT: [&str; 2] = ["parent_uprn", "parent_upr"];
 /// The class of a block, beside the rows of its flats.
 const SHELL: &str = "pp";
@@ -56,8 +61,15 @@ fn is_french(table: &Table) -> bool {
 
 /// Besides those of any sites.
 pub fn read_columns(table: &Table) -> &'static [&'static str] {
-    const BRITISH: &[&str] =
-        &[HISTORICAL[0].0, HISTORICAL[1].0, HISTORICAL[2].0, HISTORICAL[3].0, PARENT[0], PARENT[1]];
+    const BRITISH: &[&str] = &[
+        HISTORICAL[0].0,
+        HISTORICAL[1].0,
+        HISTORICAL[2].0,
+        HISTORICAL[3].0,
+        HISTORICAL[4].0,
+        PARENT[0],
+        PARENT[1],
+    ];
     match (is_french(table), is_british(table)) {
         (true, _) => &[NUMBER, "rep", "suffixe", "nom_voie", "voie_nom", POSITION],
         (_, true) => BRITISH,

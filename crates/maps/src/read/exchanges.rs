@@ -2,7 +2,7 @@
 //!
 //! It takes a sign to pass the column over, so a word that the lists lack costs a flag, and no exchange.
 
-use super::sheet::columns::SOURCE;
+use super::sheet::columns::{ADDRESS_IDS, SOURCE};
 use super::table::{Table, yes_or_no};
 use super::word::is_blank;
 use crate::ImportError;
@@ -23,9 +23,11 @@ const ORIGINS: &str = "osm openstreetmap overture openaddresses bing microsoft m
     digitalglobe landsat sentinel tomtom nominatim wikipedia wikidata geonames ordnance os addressbase inspire ign ban \
     bano dgfip insee laposte arcep alkis atkis bag bdot ruian gnaf linz nrcan canvec statcan usgs tiger fcc nad ibge cnefe inegi \
     survey surveyed gps gnss lidar imagery aerial satellite wms knowledge estimated extrapolation interpolation manual \
-    digitised digitized import imported gis crm census register registry parcel parcels assessor council county \
-    municipality commune mairie gemeinde gemeente kommune comune ayuntamiento prefeitura";
-/// The same, with any ending.
+    digitised digitized import imported gis crm census register registry parcel parcels assessor";
+/// These publish addresses, and may also house an exchange.
+const AUTHORITIES: &str =
+    "council county municipality commune mairie gemeinde gemeente kommune comune ayuntamiento prefeitura";
+/// Origins with any ending.
 const STEMS: &str =
     "cadast catast katast kadast ortho ortofoto luftbild geocod geoimage geoportal vermessung";
 /// Beyond so many, exchanges are not most of a file's sites.
@@ -77,7 +79,16 @@ pub fn are_marked(table: &Table, is_named: bool) -> Result<bool, ImportError> {
     let are_codes = has_codes
         && filled > FEW.min(all - 1).max(all / 2)
         && words.keys().all(|word| number(word).is_some());
-    let has_sign = is_common || are_codes || words.keys().any(|word| is_origin(word));
+    let is_published = is_a_publishers(table);
+    let is_known = |word: &str, count: usize| {
+        is_origin(word)
+            || (mentions(word, AUTHORITIES, str::eq) && (is_published || count > FEW.min(all / 2)))
+    };
+    let known =
+        Vec::from_iter(words.iter().filter(|(word, own)| is_known(word, own.0)).map(|(_, own)| own.0));
+    // One rare word beside one origin may have been typed over it. A publisher's origins have a long tail.
+    let stands_out = !is_published && words.len() == 2 && matches!(known[..], [most] if most > *count);
+    let has_sign = is_common || are_codes || (!known.is_empty() && !stands_out);
     if *count < all && (role.is_some() || !has_sign) {
         return Err(rarest.fault(&format!(
             "{} may mark an exchange, or say where the data is from. Write 1 for each exchange and 0 for other sites, or give \
@@ -87,4 +98,9 @@ pub fn are_marked(table: &Table, is_named: bool) -> Result<bool, ImportError> {
     }
     table.account.note("has no exchange: its `source` column holds no 1 or 0");
     Ok(false)
+}
+
+/// OpenStreetMap and France's local address bases each define the column.
+fn is_a_publishers(table: &Table) -> bool {
+    ["osm_id", "osm_way_id", "osmid", "@id", ADDRESS_IDS[2]].iter().any(|own| table.has_heading(own))
 }

@@ -75,6 +75,7 @@ fn a_property_that_is_gone_and_a_block_beside_its_flats_are_no_premises() {
     };
     assert_eq!(served("LOGICAL_STATUS", &["1,1", "2,8", "3,6", "4,8.0"]), ["1", "3"]);
     assert_eq!(served("LOGICAL_ST,BLPU_STATE", &["1,8,2", "1,1,2", "2,1,4", "3,1,"]), ["1", "3"]);
+    assert_eq!(served("STATE", &["1,2", "2,4", "3,"]), ["1", "3"]);
     assert_eq!(served("LOGICAL_STATUS,required", &["1,1,", "2,8,1"]), ["1", "2"]);
     let block = ["1,,PP", "2,1,RD06", "3,,PP", "4,,RD02", "5,4,RD06"];
     assert_eq!(served("PARENT_UPRN,CLASSIFICATION_CODE", &block), ["2", "3", "4", "5"]);

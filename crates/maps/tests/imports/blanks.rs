@@ -83,6 +83,48 @@ fn a_word_for_anything_turns_no_row_off() {
 }
 
 #[test]
+fn a_list_or_a_phrase_turns_no_row_off() {
+    for rows in [
+        "track;path,*,2",
+        "\"path, track\",*,never",
+        "path or track,dirt|gravel,2",
+        "*,gravel;dirt,2",
+        "Tracks,*,2",
+        "track roads,*,2",
+        "lead-in,*,2",
+    ] {
+        assert_refused(on_gravel(format!("{rows}\n*,*,9").leak()), "Give each value a row of its own");
+    }
+    for rows in ["track,any surface,2\n*,*,9", "track,%,2\n*,*,9", "lane,*,9\nAll other roads,*,2"] {
+        assert_refused(on_gravel(rows), EITHER);
+    }
+}
+
+#[test]
+fn a_list_is_a_value_where_a_road_has_it_or_no_price_depends_on_it() {
+    for rows in ["lane;path,*,2\n*,*,9", "track,gravel;dirt,2\ntrack,gravel,9", "track;path,*,9\n*,*,9"] {
+        on_gravel(rows).plan().assert_costs(900.0);
+    }
+    priced("CE;NW", "track,CE;NW,2\n*,*,9").plan().assert_costs(200.0);
+}
+
+#[test]
+fn drops_and_fees_may_be_in_the_plural() {
+    let town = |sheet: String| Town {
+        sites: sites(&[[0.0, 0.0], [0.0, 10.0]]),
+        tariffs: Some(sheet.leak()),
+        ..priced("", "")
+    };
+    let cost = |class: &str| town(format!("class,price\n{class},7\n*,1")).plan().cost;
+    for (written, class) in
+        [("drops", "drop"), ("Drop cable", "drop"), ("connections", "connection"), ("premises", "premise")]
+    {
+        assert!(cost(written) == cost(class) && cost(class) > cost("lane"), "{written}");
+    }
+    assert_refused(town("drops,7\n\nclass,price\n*,1".into()), "row 1 reads like");
+}
+
+#[test]
 fn a_word_for_anything_may_be_a_roads_own() {
     priced("all", "track,all,2\n*,*,9").plan().assert_costs(200.0);
     priced("CE", "track,all,2\ntrack,*,9").plan().assert_costs(900.0);

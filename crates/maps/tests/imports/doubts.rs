@@ -179,12 +179,18 @@ fn a_status_under_its_heading_in_another_language_is_asked_about() {
         ("Stav", ["1", "2"]),
         ("stan_kabla", ["Planowany", "Czynny"]),
         ("estado", ["pendiente", "ejecutado"]),
+        ("estado", ["Pendiente", "Ejecutado"]),
+        ("etat", ["Etude", "Déployé"]),
+        ("stato", ["DA POSARE", "POSATO"]),
     ] {
         let town = || cables(&[planned, built].map(|own| json!({"type": "duct", heading: own})));
         assert_refused(town(), "--built HEADING=VALUE");
         given(town(), &[], &[&format!("{heading}={built}")]).plan().assert_costs(100.0);
     }
     column("estado", json!(["Jalisco", "Sonora"])).plan().assert_costs(0.0);
+    column("Staat", json!(["Bayern", "Hessen"])).plan().assert_costs(0.0);
+    column("situacion", json!(["aéreo", "subterráneo"])).plan().assert_costs(0.0);
+    assert_refused(column("tila", json!(["kesken", "kesken"])), "--built HEADING=VALUE");
 }
 
 #[test]

@@ -91,6 +91,30 @@ fn a_tariff_for_a_road_that_this_map_lacks_prices_nothing() {
 }
 
 #[test]
+fn a_card_that_labels_only_a_few_rows_has_none_off() {
+    for tariffs in [
+        "class,name,price\ntrack,Soft dig,0.01\nlane,,5\npath,,5\n*,,90\n",
+        "class,name,price\ntrack,Farm Road,0.01\nlane,,5\n*,,90\n",
+        "class,name,price\ntrack,Feldweg,0.01\ndrop,,5\n*,,90\n",
+        "class,name,price\nlane,,90\n*,Default rate,0.01\n",
+        "class,ref,price\ntrack,T1,0.01\nlane,,5\n*,,90\n",
+        "class,ref,price\ntrack,Q-2027-14,0.01\nlane,,5\n*,,90\n",
+        "class,id,price\ntrack,1,0.01\nlane,2,5\ndrop,,5\n*,,90\n",
+    ] {
+        assert!(street(SITES, tariffs).fault().contains("`comment`"), "{tariffs}");
+    }
+    street(SITES, "class,ref,price\ntrack,A38,never\n*,,0.01\n").plan().assert_costs(1.49);
+}
+
+#[test]
+fn a_label_that_looks_like_a_street_turns_no_row_off() {
+    known::fails("a-label-like-a-street-turns-a-tariff-off", "the row is off", || {
+        let town = street(SITES, "class,name,price\ntrack,Green Lane,0.01\n*,,90\n");
+        assert!(town.import(&Budget::unlimited()).is_err() || town.plan().cost < 2.0, "the row is off");
+    });
+}
+
+#[test]
 fn the_name_of_a_layer_is_no_level() {
     let bridges = |[one, other]: [Value; 2]| {
         let roads = layer([

@@ -190,6 +190,21 @@ fn a_mark_that_looks_like_an_origin_loses_no_exchange() {
 }
 
 #[test]
+fn a_mark_beside_one_origin_or_at_a_town_hall_loses_no_exchange() {
+    for cells in [
+        &["keskus", "manual", "manual"][..],
+        &["POP Mairie", "", ""],
+        &["Mairie", "", ""],
+        &["County hub", "home", "home"],
+    ] {
+        assert_refused(with_sources(cells), &format!("`{}` may mark an exchange", cells[0]));
+    }
+    for cells in [&["commune", "commune", ""][..], &["survey", "Bing", "Bing"]] {
+        assert_eq!(exchanges(&with_sources(cells)), 0, "{cells:?}");
+    }
+}
+
+#[test]
 fn an_unknown_mark_among_known_origins_loses_no_exchange() {
     known::fails("a-mark-passes-for-an-origin", "there is no exchange", || {
         let own = of_osm(&["keskus", "Bing", "Bing", ""]);

@@ -68,7 +68,7 @@ fn what_is_no_status_takes_no_cable_away() {
     ] {
         cables(&[own]).plan().assert_costs(0.0);
     }
-    assert!(cables(&[json!({"tila": "suunniteltu"})]).said().contains("`tila` (`suunniteltu`)"));
+    assert!(cables(&[json!({"vaihe": "suunniteltu"})]).said().contains("`vaihe` (`suunniteltu`)"));
     assert_eq!(cables(&[json!({}), json!({"status": "live"})]).plan().found("unknown_status"), ["cable 1"]);
 }
 

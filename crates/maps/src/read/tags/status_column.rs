@@ -21,11 +21,13 @@ const PLACEMENTS: &str = "aerial overhead buried underground duct facade façade
     conduite pleineterre immeuble aéreo aérea subterráneo subterrâneo subterránea enterrado canalizado fachada oberirdisch \
     unterirdisch erdverlegt freileitung leerrohr";
 /// `status` in further languages. Some have other meanings too, so what stands under them is only asked about.
-const FOREIGN_HEADINGS: &str = "tila stav stan stanje stare állapot allapot státusz durum tilstand tillstånd toestand staat \
+const FOREIGN_HEADINGS: &str = "etat état stato tila stav stan stanje stare állapot allapot státusz durum tilstand tillstånd toestand \
     olek seisund būsena stāvoklis situação situacao situación situacion estatus avancement bauzustand baustand \
     статус состояние стан κατάσταση 状態 状态 상태 الحالة";
 /// These also head federal states, which have capitals.
-const STATES: &str = "estado stato etat état";
+const STATES: &str = "estado staat";
+/// But no such endings, as `Ejecutado`, `Pendiente` and `Aangelegd` have.
+const PARTICIPLES: [&str; 8] = ["ado", "ada", "ido", "ente", "ivo", "ción", "ção", "gd"];
 
 pub struct Column {
     pub heading: Heading,
@@ -80,8 +82,14 @@ fn has_kinds(column: &Column) -> bool {
 fn has_a_foreign_status(name: &str, column: &Column) -> bool {
     let is_headed =
         |list| name.split(|letter: char| !letter.is_alphabetic()).any(|word| is_among(list, word));
-    let has_states = column.values.keys().all(|text| text.starts_with(char::is_uppercase));
-    (2..=FEW_VALUES).contains(&column.values.len())
+    let has_states = column.values.keys().all(|text| {
+        text.starts_with(char::is_uppercase)
+            && !PARTICIPLES.iter().any(|own| text.to_lowercase().ends_with(own))
+    });
+    let is_unknown = |text: &String| Word::of(text) == Word::Unknown;
+    column.values.len() <= FEW_VALUES
+        && (column.values.len() > 1 || column.values.keys().all(is_unknown))
+        && !column.values.keys().all(|text| is_among(PLACEMENTS, text))
         && !column.values.keys().any(|text| is_date(text))
         && (is_headed(FOREIGN_HEADINGS) || (is_headed(STATES) && !has_states))
 }
