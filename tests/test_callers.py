@@ -265,14 +265,37 @@ def test_a_penalty_takes_no_digits_from_a_tree_with_prizes(unit, penalty, termin
     assert tree.graph["cost"] * (1 - 1e-11) < tree.graph["lower_bound"] <= tree.graph["cost"]
 
 
-@known_bug("a-huge-prize-takes-the-digits-of-a-plan")
-def test_a_huge_prize_takes_no_digits_from_a_tree():
+@pytest.mark.parametrize("terminals", [[], [(0, 0)]])
+@pytest.mark.parametrize(("unit", "prize"), [(1, 1e9), (1, 1e18), (1, 1e300), (1e-20, 1e18), (1e27, 1e50), (1e27, 1e300)])
+def test_a_huge_prize_takes_no_digits_from_a_tree(unit, prize, terminals, tmp_path):
     draw, grid = random.Random(1), networkx.grid_2d_graph(5, 5)
-    networkx.set_edge_attributes(grid, {edge: draw.random() for edge in grid.edges}, "weight")
-    prizes = {node: draw.random() / 2 for node in grid if node != (4, 4)}
-    best = gridwise.solve(grid, [(0, 0), (4, 4)], prizes=prizes).graph["cost"]
-    tree = gridwise.solve(grid, [(0, 0)], prizes=prizes | {(4, 4): 1e18})
-    assert tree.graph["lower_bound"] == pytest.approx(best)
+    networkx.set_edge_attributes(grid, {edge: draw.random() * unit for edge in grid.edges}, "weight")
+    prizes = {node: draw.random() * unit / 2 for node in grid if node != (4, 4)}
+    best = gridwise.solve(grid, [*terminals, (4, 4)], prizes=prizes)
+    tree = gridwise.solve(grid, terminals, prizes=prizes | {(4, 4): prize}, certificate=tmp_path)
+    assert set(tree.edges) == set(best.edges)
+    assert best.graph["cost"] * (1 - 1e-11) < tree.graph["lower_bound"] <= tree.graph["cost"]
+    gridwise.check(tmp_path)
+
+
+def test_prizes_of_several_ranks_take_no_digits_from_a_tree():
+    path = networkx.path_graph(40)
+    networkx.set_edge_attributes(path, 1e-20 / 3, "weight")
+    tree = gridwise.solve(path, [0], prizes=dict.fromkeys(path, 1e-20) | {1: 6e-8, 2: 0.9, 3: 1e280})
+    assert tree.graph["lower_bound"] / 1e-20 == pytest.approx(13)
+
+
+@pytest.mark.parametrize("penalty", [1e15, 1e300])
+def test_a_penalty_takes_no_points_from_a_curve(penalty):
+    def curve(weight):
+        draw, grid = random.Random(1), networkx.grid_2d_graph(4, 4)
+        networkx.set_edge_attributes(grid, {edge: draw.random() for edge in grid.edges}, "weight")
+        prizes = dict.fromkeys(grid, 0.25)
+        grid.add_edge((0, 0), "far", weight=weight)
+        points = gridwise.Study(grid, [(0, 0), (3, 3)], prizes=prizes).curve(budget=3.5)
+        return [(point.premises, point.most_premises, point.spend, round(point.per_premise, 6)) for point in points]
+
+    assert curve(penalty) == curve(9.0)
 
 
 def test_a_fleet_keeps_those_digits_and_proves_them(lab, tmp_path):
@@ -329,10 +352,40 @@ def test_a_graphs_name_changes_no_unit():
     assert seen[-1].cost == 3.5
 
 
-@known_bug("python-refuses-huge-floats")
-def test_a_study_takes_huge_floats():
+@pytest.mark.parametrize("penalty", [None, 1e300])
+def test_a_study_takes_huge_floats(penalty, tmp_path):
+    def figures(unit):
+        draw, grid = random.Random(1), networkx.grid_2d_graph(4, 4)
+        networkx.set_edge_attributes(grid, {edge: draw.random() * unit for edge in grid.edges}, "weight")
+        prizes = {node: draw.random() * unit / 2 for node in grid}
+        grid.add_weighted_edges_from([((0, 0), "far", penalty)] * bool(penalty))
+        study = gridwise.Study(grid, [(0, 0), (3, 3)], prizes=prizes, folder=tmp_path)
+        study.what_if("changed", force=[((0, 0), (0, 1))], tariffs={((1, 1), (1, 2)): unit / 100}, sites={(2, 0): 3 * unit, (0, 3): "skip"})
+        study.what_if(revenue_factor=1.5)
+        kinds = ["cost", "lower_bound", "spent", "per_site_served", "revenue_won", "revenue_forgone", "cost_change"]
+        point = study.curve(points=3, budget=3 * unit)[-1]
+        amounts = [*(row[kind] for row in study.table() for kind in kinds), study.plans[1].tree.size("weight"), point.spend, point.target.split()[-1]]
+        return study, [float(amount) / unit for amount in amounts]
+
+    (_, plain), (study, scaled) = figures(1.0), figures(1e27)
+    assert scaled == pytest.approx(plain, rel=1e-3)
+    with pytest.warns(UserWarning, match="units of 1e26"):
+        study.plot(tmp_path / "plot.svg")
+    assert "changed (in units of 1e26)" in (tmp_path / "plot.svg").read_text()
+    assert (tmp_path / "changed (in units of 1e26).stp").exists()
+
+
+def test_a_study_on_a_fleet_takes_one_huge_edge(lab):
+    path = networkx.path_graph(5)
+    networkx.set_edge_attributes(path, {(0, 1): 1e3, (1, 2): 1e3, (2, 3): 1e3, (3, 4): 1e40}, "weight")
+    study = gridwise.Study(path, [0, 4], on=gridwise.Fleet(lab.client, lab.apis))
+    assert [float(study.plan.cost), float(study.what_if(tariffs={(3, 4): 2.5e40}).cost_change)] == pytest.approx([1e40, 1.5e40])
+
+
+@known_bug("a-variant-cannot-outgrow-the-unit-of-its-study")
+def test_a_variant_may_outgrow_the_unit_of_its_study():
     try:
-        study = gridwise.Study(huge(1e27), "ac")
+        variant = gridwise.Study(huge(1.0), "ab").what_if(force=[("a", "b")], tariffs={("a", "b"): 1e27})
     except (gridwise.GridwiseError, ValueError) as error:
         raise AssertionError(error) from error
-    assert float(study.plan.cost) == pytest.approx(3.5e27)
+    assert float(variant.cost) == pytest.approx(1e27)

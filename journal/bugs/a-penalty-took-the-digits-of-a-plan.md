@@ -10,4 +10,4 @@ Class 1. Fixed. Found by the outside test of the fixes to plans.
 
 **Test.** `test_a_penalty_takes_no_digits_from_a_tree_with_prizes` and `test_a_fleet_keeps_those_digits_and_proves_them`, in `tests/test_callers.py`.
 
-**Cost.** Such a file is read a few times more, and any with sites that `auto` rounds is searched for penalties. A job that a fleet has stored keeps its rounding. A local run of such a file that an earlier build saved is not resumed, and begins again with the finer costs.
+**Cost.** Such a file is read a few times more, and any with sites that `auto` rounds is searched for penalties. A job that a fleet has stored keeps its rounding, and so does a run that an earlier release saved.

@@ -328,16 +328,21 @@ impl JobSettings {
     /// returns the file as it is read then. `read` gives `None` if they do not fit.
     pub fn keep_prizes<E>(
         &mut self,
-        loaded: Loaded,
+        mut loaded: Loaded,
         read: impl Fn(&Self) -> Result<Option<Loaded>, E>,
     ) -> Result<Loaded, E> {
         let Loaded::Steiner(instance) = &loaded else { return Ok(loaded) };
-        for decimals in instance.decimals_for_prizes().rev() {
+        let (mut untried, is_auto) = (instance.decimals_for_prizes(), self.round.as_deref() == Some("auto"));
+        let mut most = untried.end;
+        while let Some(decimals) = untried.next_back() {
             let finer = Self { round: Some(decimals.to_string()), ..self.clone() };
-            if let Some(loaded) = read(&finer)? {
-                *self = finer;
-                return Ok(loaded);
-            }
+            let Some(fitting) = read(&finer)? else { continue };
+            (*self, loaded) = (finer, fitting);
+            untried = match &loaded {
+                Loaded::Steiner(file) if is_auto && decimals + 1 == most => file.decimals_for_penalties(),
+                _ => break,
+            };
+            most = untried.end;
         }
         Ok(loaded)
     }

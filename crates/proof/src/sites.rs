@@ -114,11 +114,12 @@ impl Sites {
         if whole.offset < MAX_COST { whole } else { self.without_penalties().unwrap_or(whole) }
     }
 
-    /// If the cheaper edges make a plan, no optimum has one that costs more than all of them and all the prizes.
+    /// No optimum pays for an edge, or forgoes a prize, that costs more than all cheaper ones together, if a plan pays only those.
     pub fn without_penalties(&self) -> Option<Plain> {
-        let mut costs = Vec::from_iter(self.edges.iter().map(|edge| edge.1));
+        let mut costs =
+            Vec::from_iter(self.edges.iter().map(|edge| edge.1).chain(self.prizes.values().copied()));
         costs.sort_unstable();
-        let mut sum = total(self.prizes.values().copied());
+        let mut sum = 0;
         for cost in costs {
             if cost > sum
                 && let (plain, true) = self.plain_below(cost)
@@ -130,8 +131,12 @@ impl Sites {
         None
     }
 
-    /// Of the edges that cost less than the limit. Also says whether they make any plan.
+    /// Of the edges and prizes that cost less than the limit. Sites with other prizes must be served. Also says whether
+    /// there is any such plan.
     fn plain_below(&self, limit: Cost) -> (Plain, bool) {
+        let won = self.prizes.iter().filter(|(_, prize)| **prize >= limit).map(|(site, _)| site);
+        let required = BTreeSet::from_iter(self.required.iter().chain(won).copied());
+        let prizes = || self.prizes.iter().filter(|(_, prize)| (1..limit).contains(*prize));
         let (mut lines, mut drops) =
             (Vec::from_iter(self.links_between_roots()), BTreeMap::<_, Vec<_>>::new());
         let mut is_group = vec![false; self.vertex_count];
@@ -150,18 +155,18 @@ impl Sites {
             false => vec![(site, 0)],
         };
         let islands = |&site: &Vertex| BTreeSet::from_iter(all_ways(site).iter().map(|way| sets.root(way.0)));
-        let homes = self.required.iter().map(islands).reduce(|homes, more| &homes & &more);
+        let homes = required.iter().map(islands).reduce(|homes, more| &homes & &more);
         let is_home = |place: Vertex| homes.as_ref().is_none_or(|homes| homes.contains(&sets.root(place)));
         let ways = |site: Vertex| Vec::from_iter(all_ways(site).into_iter().filter(|way| is_home(way.0)));
         lines.retain(|&([end, _], _)| is_home(end));
 
-        let needed = Vec::from_iter(self.required.intersection(&self.groups).copied());
-        let root = self.roots.first().or(self.required.difference(&self.groups).next()).copied();
-        let needs_cable = !needed.is_empty() || self.required.len() > self.roots.len().max(1);
+        let needed = Vec::from_iter(required.intersection(&self.groups).copied());
+        let root = self.roots.first().or(required.difference(&self.groups).next()).copied();
+        let needs_cable = !needed.is_empty() || required.len() > self.roots.len().max(1);
         let cable = needed.iter().map(|&group| total(ways(group).iter().map(|way| way.1).max()));
-        let dear =
-            total(self.prizes.values().copied().chain(cable).chain([1, Cost::from(needs_cable) * forest]));
-        let prizes = || self.prizes.iter().filter(|(_, prize)| **prize > 0);
+        let dear = total(
+            prizes().map(|(_, &prize)| prize).chain(cable).chain([1, Cost::from(needs_cable) * forest]),
+        );
         let leaves = needed.len() + prizes().count() + usize::from(root.is_none() && needed.is_empty());
         let detour = || {
             if homes.as_ref().is_some_and(|homes| homes.len() > 1) {
@@ -181,7 +186,7 @@ impl Sites {
         };
         let [toll, hub_toll, to_nowhere] = tolls(leaves as Cost, root.is_some(), forest, dear, detour);
 
-        let terminals = self.required.iter().copied().collect();
+        let terminals = required.iter().copied().collect();
         let mut plain = Plain {
             vertex_count: self.vertex_count,
             edges: lines,

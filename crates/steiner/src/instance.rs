@@ -318,26 +318,39 @@ impl Instance {
     pub fn decimals_for_prizes(&self) -> std::ops::Range<u32> {
         let places = self.scale().places;
         let cut = self.sites.prizes.iter().filter(|prize| prize.stated.places() > places).count();
-        let more = match self.settings.rounding {
-            Some(format::Rounding::Decimals(_)) => cut.checked_ilog10().map(|digits| digits + 2),
-            _ => self.decimals_lost_to_penalties(),
-        };
+        match self.settings.rounding {
+            Some(format::Rounding::Decimals(_)) => {
+                self.next_decimals(cut.checked_ilog10().map(|digits| digits + 2))
+            }
+            _ => self.decimals_for_penalties(),
+        }
+    }
+
+    /// Those that the penalties took away. With more decimals, lesser ones may show that were rounded to 0.
+    pub fn decimals_for_penalties(&self) -> std::ops::Range<u32> {
+        self.next_decimals(self.decimals_lost_to_penalties())
+    }
+
+    fn next_decimals(&self, more: Option<u32>) -> std::ops::Range<u32> {
+        let places = self.scale().places;
         places + 1..(places + more.unwrap_or(0)).min(self.costs.finest.places) + 1
     }
 
-    /// `auto` rounds until the tolls of every edge fit, as stored jobs need. That may leave a plan no digit at all.
+    /// `auto` rounds until the tolls of every edge and prize fit, as stored jobs need. That may leave a plan no digit at all.
     fn decimals_lost_to_penalties(&self) -> Option<u32> {
         /// `auto` leaves about so many unused in any file.
         const SPARE: u32 = 3;
         if self.dropped_decimals() == 0 || self.sites.are_plain() {
             return None;
         }
-        let tree = format::Model::without_penalties(&self.graph, &self.sites)?.fallback()?;
+        let model = format::Model::without_penalties(&self.graph, &self.sites)?;
+        let tree = model.fallback()?;
         let room = (TOO_DEAR / (tree.cost + 1)).checked_ilog10().filter(|&room| room > SPARE)?;
         // Zeros before a plan's first digit take no room.
         let own = tree.edges.iter().filter(|&&edge| (edge as usize) < self.graph.edges().len());
         let own = Vec::from_iter(own.map(|&edge| self.costs.stated(&self.graph, edge)));
-        let sum: Amount = own.iter().chain(self.sites.prizes.iter().map(|prize| &prize.stated)).sum();
+        let at_stake = self.sites.prizes.iter().filter(|prize| prize.cost + model.offset <= tree.cost);
+        let sum: Amount = own.iter().chain(at_stake.map(|prize| &prize.stated)).sum();
         let zeros = -sum.to_string().parse::<f64>().ok()?.max(f64::MIN_POSITIVE).log10();
         Some(room + (zeros as u32).saturating_sub(self.scale().places))
     }

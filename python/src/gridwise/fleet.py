@@ -90,10 +90,10 @@ class Fleet:
         file = file.partition(b"END\n")[2] if file.startswith(b"SECTION Start") else file
         if file == instance.file:
             return instance
-        larger = instance.in_a_larger_unit()
-        if file != larger.file:
-            raise ValueError(f"job {job} is about another graph, or other terminals or prizes")
-        return larger
+        for larger in instance.in_larger_units():
+            if file == larger.file:
+                return larger
+        raise ValueError(f"job {job} is about another graph, or other terminals or prizes")
 
     def resume(self, job: str, limits: Mapping[str, float | str]) -> Answer:
         """The answer is of the job that carries on from where `job` stopped."""

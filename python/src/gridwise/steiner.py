@@ -10,7 +10,6 @@ import networkx as nx
 
 from .answer import Answer, Progress
 from .certificate import Certificate
-from .errors import GridwiseError
 from .fleet import Fleet
 from .instance import Instance, Node
 from .local import Local
@@ -99,7 +98,7 @@ def solve(
     written = Written(instance.file, instance.name)
     if resume is not None and isinstance(on, Fleet):
         return instance.tree(run(on.as_submitted(resume, written)))
-    return instance.tree(_in_a_unit_that_fits(run, written, options))
+    return instance.tree(written.in_a_unit_that_fits(run, options.get("round") == "auto"))
 
 
 def submit(
@@ -128,7 +127,7 @@ def submit(
     def send(written: Written) -> Answer:
         return fleet.submit(head + written.file, written.name, {**options, **proof})
 
-    return _in_a_unit_that_fits(send, Written(instance.file, instance.name), options)["job"]
+    return Written(instance.file, instance.name).in_a_unit_that_fits(send, options.get("round") == "auto")["job"]
 
 
 def collect(
@@ -156,15 +155,6 @@ def check(certificate: str | Path, *, on: Local | None = None) -> None:
     """Verifies a `certificate` folder with the checker, which does not trust the solver. Raises `GridwiseError` if
     it does not prove its answer."""
     (on or Local()).check(Certificate(Path(certificate)))
-
-
-def _in_a_unit_that_fits(run: Callable[[Written], Answer], written: Written, options: Mapping[str, float | str]) -> Answer:
-    try:
-        return run(written)
-    except GridwiseError as error:
-        if options.get("round") != "auto" or "cost overflow" not in str(error):
-            raise
-    return run(written.in_a_larger_unit())
 
 
 def _options(

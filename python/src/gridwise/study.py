@@ -7,21 +7,22 @@ import re
 import tempfile
 import warnings
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
-from decimal import Decimal
+from dataclasses import dataclass, replace
+from decimal import Context, Decimal
 from pathlib import Path
 from typing import Any
 
 import networkx as nx
 
 from . import durable
-from .answer import Answer
+from .answer import Answer, name_in_units
 from .bundles import Bundles
 from .errors import GridwiseError, Infeasible
 from .fleet import Fleet
 from .instance import Edge
 from .local import Local
 from .planning import Point, as_flags, curve
+from .scaled import Written
 from .weights import as_decimal, ensure_amount, is_decimal
 
 Amount = Decimal | int | None
@@ -80,8 +81,14 @@ class Study:
         self._options: dict[str, float | str] = {} if time_limit is None else {"time_limit": time_limit}
         self.plans: list[Plan] = []
         name = self._new_name(self._graph.name if self._graph else Path(str(source)).stem)
-        durable.replace(self._path(name, "stp"), [self._graph.file if self._graph else Path(str(source)).read_bytes()])
-        self.plan = self._solve(name, [], {}, {}, None, may_be_rounded=False)
+
+        def begin(written: Written) -> Plan:
+            self._unit = replace(written, file=b"")
+            durable.replace(self._path(name, "stp"), [written.file])
+            return self._solve(name, [], {}, {}, None, may_be_rounded=False)
+
+        written = Written(self._graph.file if self._graph else Path(str(source)).read_bytes(), name)
+        self.plan = written.in_a_unit_that_fits(begin, self._graph is not None and self._graph.may_be_rounded)
 
     def what_if(
         self,
@@ -106,7 +113,7 @@ class Study:
             flags += [f"--force={_route(route)}" for route in force]
             flags += [f"--ban={_route(route)}" for route in ban]
             flags += [f"--tariff={_route(key)}={price}" for key, price in prices.items()]
-        flags += [f"--site={self._site(site)}={_terms(terms)}" for site, terms in (sites or {}).items()]
+        flags += [f"--site={self._site(site)}={self._as_written(_terms(terms))}" for site, terms in (sites or {}).items()]
         flags += [f"--reach={reach}"] * (reach is not None)
         flags += [f"--revenue-factor={revenue_factor}"] * (revenue_factor is not None)
         name, first = self._new_name(name or f"variant {len(self.plans)}"), self.plan.name
@@ -126,6 +133,7 @@ class Study:
     def plot(self, path: str | Path) -> None:
         """Writes the plans' spend against the sites that they serve, as SVG."""
         self._ask("compare", *(self._path(plan.name, "json") for plan in self.plans), "--plot", path)
+        self._tell_unit()
 
     def draw(self, plan: Plan, path: str | Path) -> None:
         """Writes it and the first plan on one map, as .geojson or .gpkg. The instance must have been imported."""
@@ -137,7 +145,8 @@ class Study:
 
         `phases` is a list of budgets.
         """
-        self._ask("plan", self._path(plan.name, "stp"), self._answer(plan), *as_flags(flags))
+        self._ask("plan", self._path(plan.name, "stp"), self._answer(plan), *as_flags(self._with_budgets(flags)))
+        self._tell_unit()
 
     def layers(self, plan: Plan, **flags: Any) -> dict[str, list[dict[str, Any]]]:
         """The rows of its `cables`, `sites` and `bill`, such as `pandas.DataFrame` takes. The instance must have places."""
@@ -153,11 +162,33 @@ class Study:
 
     def curve(self, **flags: Any) -> list[Point]:
         """`gridwise.curve` of the first plan's instance."""
-        return curve(self._path(self.plan.name, "stp"), on=self._on, **{**self._options, **flags})
+        points = curve(self._path(self.plan.name, "stp"), on=self._on, **self._with_budgets({**self._options, **flags}))
+        if flags.keys() - {"coverage", "budget", "points", "gap", "time_limit", "threads"}:
+            self._tell_unit()
+        return [self._in_own_numbers(point) for point in points] if self._unit.power else points
 
-    @staticmethod
+    def _in_own_numbers(self, point: Point) -> Point:
+        back = self._unit.back
+        amounts: dict[str, Any] = {key: back(getattr(point, key)) for key in ("spend", "per_premise", "revenue", "price", "least_spend")}
+        target = point.target and re.sub(r"(?<=budget of )\S+", lambda found: f"{back(Decimal(found[0])):f}", point.target)
+        return replace(point, target=target, **amounts)
+
+    def _as_written(self, terms: str) -> str:
+        return str(self._unit.as_written(Decimal(terms))) if self._unit.power and not terms.isalpha() else terms
+
+    def _with_budgets(self, flags: dict[str, Any]) -> dict[str, Any]:
+        """In the unit of the study's files."""
+        for key in ("budget", "phases") if self._unit.power else ():
+            if (given := flags.get(key)) is not None:
+                flags[key] = [self._unit.as_written(each) for each in (given if isinstance(given, Iterable) and not isinstance(given, str) else [given])]
+        return flags
+
+    def _tell_unit(self) -> None:
+        if self._unit.power:
+            warnings.warn(f"The amounts in this study's files count in units of 1e{self._unit.power}.", stacklevel=3)
+
     def _edge_flags(
-        graph: Bundles[Any], force: Iterable[Route], ban: Iterable[Route], prices: Mapping[Any, str]
+        self, graph: Bundles[Any], force: Iterable[Route], ban: Iterable[Route], prices: Mapping[Any, str]
     ) -> tuple[list[str], list[Edge]]:
         """With the edges that are forced. Of several that a route names, that is the cheapest that is not banned."""
         banned = [own[0] for route in ban for _, own in graph.edges_of(route)]
@@ -170,32 +201,36 @@ class Study:
         ]
         flags = [f"--force={_route(pair)}" for _, own in forced for pair in own]
         flags += [f"--ban={_route(pair)}" for pair in banned]
-        flags += [f"--tariff={_route(pair)}={price}" for pair, price in priced.items()]
+        flags += [f"--tariff={_route(pair)}={self._as_written(price)}" for pair, price in priced.items()]
         return flags, [edge for edge, _ in forced]
 
     def _solve(
         self, name: str, forced: list[Edge], tariffs: Mapping[Any, Any], sites: Mapping[Any, Any], factor: float | None, may_be_rounded: bool
     ) -> Plan:
         file, on, options = self._path(name, "stp").read_bytes(), self._on, dict(self._options)
+        title = self._path(name, "stp").stem
         if may_be_rounded or (self._graph and self._graph.may_be_rounded):
             options["round"] = "auto"
         answer: Answer
         if isinstance(on, Fleet):
-            answer = on.follow(on.submit(file, name, options), None, None)
+            answer = on.follow(on.submit(file, title, options), None, None)
         else:
-            answer = on.run(file, name, options)
+            answer = on.run(file, title, options)
         if answer["status"] == "infeasible" and self.plans:
             raise Infeasible("no tree joins the terminals")
         if answer["edges"] is None and answer["status"] != "infeasible":
             raise GridwiseError(answer["failure"] or f"{name} gave no tree: {answer['status']}")
         durable.replace(self._path(name, "json"), [answer["text"]])
         if self._folder:
-            with durable.replacing(self._folder / f"{name}.json", [answer["text"]]):
-                durable.replace(self._folder / f"{name}.stp", [file])
+            with durable.replacing(self._folder / f"{title}.json", [answer["text"]]):
+                durable.replace(self._folder / f"{title}.stp", [file])
         first = self.plans[0].name if self.plans else name
         # With --csv, two plans make a table too.
         *_, row = self._ask("compare", self._path(first, "json"), self._path(name, "json"), "--csv", Path(self._scratch.name, "table.csv"))
-        figures = ["cost", "lower_bound", "spent", "per_site_served", "revenue_won", "revenue_forgone", "cost_change"]
+        figures = ["cost", "lower_bound", "spent", "per_site_served", "revenue_won", "revenue_forgone", "cost_change", "per_premise_served"]
+        if self._unit.power and row.get("sites_served"):
+            # The command keeps only the first decimals of an average. Each site of a graph is one premise.
+            row["per_site_served"] = row["per_premise_served"] = Context(prec=17).divide(row["spent"], row["sites_served"])
         plan = Plan(
             name=name,
             status=row["status"],
@@ -203,10 +238,9 @@ class Study:
             sites_served=row.get("sites_served"),
             premises=row.get("premises", 0),
             premises_served=row.get("premises_served"),
-            per_premise_served=row.get("per_premise_served"),
             proved=row["proved"],
             tree=self._graph.plan(answer, forced, tariffs, self._graph.terms(sites, factor)) if self._graph and answer["edges"] is not None else None,
-            **{key: row.get(key) for key in figures},
+            **{key: row.get(key) and self._unit.back(row[key]) for key in figures},
         )
         self.plans.append(plan)
         return plan
@@ -224,7 +258,8 @@ class Study:
 
     def _path(self, name: str, kind: str) -> Path:
         """Of the study's own copy, since another study may write to its `folder`."""
-        return Path(self._scratch.name, f"{name}.{kind}")
+        title = name_in_units(name, self._unit.power) if self._unit.power else name
+        return Path(self._scratch.name, f"{title}.{kind}")
 
     def _new_name(self, wanted: str) -> str:
         name = re.sub(r"[^\w %+=,-]", "_", wanted).encode()[:60].decode(errors="ignore")

@@ -96,7 +96,7 @@ pub(super) fn prove(
     if certificate.is_some() {
         settings.assurance = Assurance::Certify;
     }
-    let read = || read_unless_stopped(file, text, start, settings, &stop);
+    let read = || read_unless_stopped(file, text, start, settings, args.saving.clone(), &stop);
     let Some((input, settings)) = Exit::refusing_what_does_not_fit(read)? else {
         let (name, seconds) = (Input::name_of(file), stop.started.elapsed().as_secs_f64());
         let answer =
@@ -165,16 +165,25 @@ fn read_unless_stopped(
     file: &Path,
     text: Option<Vec<u8>>,
     start: Option<Opened>,
-    mut settings: JobSettings,
+    asked: JobSettings,
+    saving: Saving,
     stop: &Stop,
 ) -> Result<Option<(Input, JobSettings)>> {
     let file = file.to_owned();
     stop.wait_for(move || {
-        let input = read_with_start(&file, text, settings.solver()?, start.as_ref())?;
+        let input = read_with_start(&file, text, asked.solver()?, start.as_ref())?;
         let again = |finer: &JobSettings| {
             anyhow::Ok(Loaded::parse(&[&input.start[..], &input.bytes].concat(), finer.solver()?).ok())
         };
-        let loaded = settings.keep_prizes(input.loaded, again)?;
+        let mut settings = asked.clone();
+        let mut loaded = settings.keep_prizes(input.loaded, again)?;
+        // An earlier release's run goes on with the decimals that it had, as a fleet's job does.
+        let has_run = |settings| saving.has_run(&file, &input.bytes, settings);
+        if settings.round != asked.round && has_run(&asked) && !has_run(&settings) {
+            drop(loaded);
+            loaded = again(&asked)?.context("the file cannot be read again")?;
+            settings = asked;
+        }
         Ok((Input { loaded, ..input }, settings))
     })
 }

@@ -71,6 +71,10 @@ impl Directory {
         header.settings == self.settings
     }
 
+    pub fn has_run(&self) -> bool {
+        self.named(&self.prefix()).any(|folder| folder.has_state())
+    }
+
     /// Whether this build saved it, with these settings. Only then is it believed without a look at the instance.
     pub fn is_own(&self, header: &Header) -> bool {
         self.has_same_settings(header) && self.build().is_ok_and(|build| build == header.build)

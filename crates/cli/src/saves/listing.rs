@@ -5,7 +5,7 @@ use anyhow::{Context, Result};
 use std::fs;
 use std::path::PathBuf;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Place {
     /// Where unfinished runs are saved [default: ~/.local/state/gridwise/solves]
     #[arg(long, value_name = "DIR", env = "GRIDWISE_SAVE_DIR")]

@@ -25,7 +25,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Saving {
     /// Continue the furthest saved run of this file with these settings, if there is one
     #[arg(long)]
@@ -37,6 +37,22 @@ pub struct Saving {
     /// Save nothing, and leave saved runs alone
     #[arg(long, env = "GRIDWISE_NO_SAVE", value_parser = clap::builder::BoolishValueParser::new())]
     no_save: bool,
+}
+
+impl Saving {
+    /// Whether `--resume` has a run of the file with these settings to look at.
+    pub fn has_run(&self, source: &Path, text: &[u8], settings: &JobSettings) -> bool {
+        self.resume && self.directory(source, blake3::hash(text), settings).is_some_and(|it| it.has_run())
+    }
+
+    fn directory(&self, source: &Path, file: blake3::Hash, settings: &JobSettings) -> Option<Directory> {
+        let mut settings = settings.clone();
+        settings.without.sort();
+        settings.without.dedup();
+        let settings = blake3::hash(settings.encode().as_bytes());
+        let path = self.place.path().filter(|_| !self.no_save)?;
+        Some(Directory::new(path, source, file.into(), settings.into()))
+    }
 }
 
 pub struct Saves {
@@ -67,12 +83,7 @@ impl Saves {
         started: Instant,
     ) -> Result<(Self, Option<Checkpoint>)> {
         let is_checked = settings.assurance != api::Assurance::Plain;
-        let mut settings = settings.clone();
-        settings.without.sort();
-        settings.without.dedup();
-        let settings = blake3::hash(settings.encode().as_bytes());
-        let directory = flags.place.path().filter(|_| !flags.no_save);
-        let directory = directory.map(|path| Directory::new(path, source, file.into(), settings.into()));
+        let directory = flags.directory(source, file, settings);
         ensure!(
             directory.is_some() || !flags.resume,
             "--resume needs a --save-dir, and cannot go with --no-save"

@@ -52,6 +52,8 @@ fn a_saved_run_goes_on_with_its_tree_its_bound_and_its_nodes() {
         ("0.3-certified", "plain", "--certificate proof", 4013),
         ("0.3-groups", "groups", "", 4023),
         ("0.3-prizes", "prizes", "", 3875),
+        // A new run would keep more decimals.
+        ("0.4-rounded", "dear-prize", "--round auto", 3875),
     ] {
         let (desk, folder, printed) = desk_with_run(run, file);
         let looked = resume(&desk, &format!("{flags} --time-limit 0"));

@@ -44,6 +44,8 @@ pub enum Price {
 pub struct Curve<'a> {
     file: &'a [u8],
     instance: Arc<Instance>,
+    /// The decimals that count. A penalty may have left the instance fewer.
+    places: u32,
     /// Both are read once, for all variants.
     draft: Draft,
     atlas: Atlas,
@@ -149,6 +151,7 @@ impl<'a> Curve<'a> {
         let premises = atlas.premises();
         Ok(Self {
             file,
+            places: instance.decimals_for_prizes().last().unwrap_or(instance.scale().places),
             instance,
             draft,
             atlas,
@@ -254,7 +257,7 @@ impl<'a> Curve<'a> {
 
     /// Of the file's finest decimal place, in one of money.
     fn units(&self) -> f64 {
-        10f64.powi(self.instance.scale().places as i32)
+        10f64.powi(self.places as i32)
     }
 
     fn twigs(&self, tree: &Skeleton) -> Vec<trim::Twig> {

@@ -44,7 +44,7 @@ impl Curve<'_> {
                 Goal::Premises(count.with_scale_round(0, RoundingMode::Ceiling).to_u64().unwrap_or(0))
             }
             Target::Budget(most, _) => {
-                let units = exact(most) * exact(format!("1e{}", self.instance.scale().places));
+                let units = exact(most) * exact(format!("1e{}", self.places));
                 Goal::Cost(units.with_scale_round(0, RoundingMode::Floor).to_f64().unwrap_or(f64::MAX))
             }
         }

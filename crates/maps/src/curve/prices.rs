@@ -135,7 +135,7 @@ impl Curve<'_> {
         if !self.is_small() {
             return self.rounded(slope.to_string().parse().ok()?, spend);
         }
-        let places = i64::from(self.instance.scale().places + 2 * (run.ilog10() + 1));
+        let places = i64::from(self.places + 2 * (run.ilog10() + 1));
         self.to_places(slope, places, spend)
     }
 

@@ -77,8 +77,8 @@ impl Model {
 
     /// `None` if the file has none, or no plan without them.
     pub fn without_penalties(file: &Graph, sites: &Sites) -> Option<Self> {
-        penalties::left_out(file, sites).find_map(|file| {
-            let builder = Builder::new(&file, sites);
+        penalties::left_out(file, sites).find_map(|(file, sites)| {
+            let builder = Builder::new(&file, &sites);
             let has_plan = builder.homes.iter().any(Option::is_some);
             has_plan.then(|| Self { lacks_penalties: true, ..Self::built(builder) })
         })

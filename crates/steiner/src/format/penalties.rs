@@ -1,26 +1,37 @@
-//! A *penalty* is an edge that costs more than all cheaper ones and all prizes together, or is dearer than such an edge. If
-//! the others make a plan, no optimum has it, so it need not raise the tolls.
+//! A *penalty* is an edge or a prize that costs more than all cheaper ones together, or is no cheaper than such a one. If
+//! some plan pays none, no optimum does, so they need not raise the tolls.
 
-use super::Sites;
+use super::{Prize, Sites};
 use crate::graph::{Edge, Graph, capped_sum};
 
-/// The file with loops in place of its penalties, for each cost at which those may begin. The lowest is first.
-pub(super) fn left_out<'a>(file: &'a Graph, sites: &Sites) -> impl Iterator<Item = Graph> + use<'a> {
+/// The file with loops in place of those edges and terminals in place of those prizes, for each cost at which they may
+/// begin. The lowest is first.
+pub(super) fn left_out(file: &Graph, sites: &Sites) -> impl Iterator<Item = (Graph, Sites)> {
     let proper = file.edges().iter().filter(|edge| edge.ends[0] != edge.ends[1]);
     let mut edges = Vec::from_iter(proper.map(|&Edge { ends: [a, b], cost }| ([a.min(b), a.max(b)], cost)));
     // Of parallel edges only the cheapest counts.
     edges.sort_unstable();
     edges.dedup_by_key(|edge| edge.0);
-    edges.sort_unstable_by_key(|edge| edge.1);
-    let mut sum = capped_sum(sites.prizes.iter().map(|prize| prize.cost));
-    let limits = edges.into_iter().map(|edge| edge.1).filter(move |&cost| {
+    let prizes = sites.prizes.iter().map(|prize| prize.cost);
+    let mut costs = Vec::from_iter(edges.into_iter().map(|edge| edge.1).chain(prizes));
+    costs.sort_unstable();
+    let mut sum = 0;
+    costs.retain(|&cost| {
         let before = sum;
         sum = capped_sum([sum, cost]);
         cost > before
     });
-    limits.map(|limit| {
+    costs.shrink_to_fit();
+    costs.into_iter().map(|limit| {
         let kept =
             |&edge: &Edge| if edge.cost < limit { edge } else { Edge { ends: [edge.ends[0]; 2], cost: 0 } };
-        Graph::new(file.vertex_count(), file.edges().iter().map(kept).collect(), file.terminals().to_vec())
+        let is_kept = |prize: &&Prize| prize.cost < limit;
+        let won = sites.prizes.iter().filter(|prize| !is_kept(prize)).map(|prize| prize.site);
+        let terminals = file.terminals().iter().copied().chain(won).collect();
+        let prizes = sites.prizes.iter().filter(is_kept).cloned().collect();
+        (
+            Graph::new(file.vertex_count(), file.edges().iter().map(kept).collect(), terminals),
+            Sites { roots: sites.roots.clone(), prizes, groups: sites.groups.clone() },
+        )
     })
 }

@@ -36,7 +36,13 @@ fn each_fault_is_named_with_its_line() {
         ("T 1", "Root 1", 9, "a directed tree"),
         ("T 1", "TP 1 -7", 9, "the prize is negative"),
         ("T 1", "TP 4 7", 9, "vertex 4 is out of range"),
-        ("T 1", "TP 1 1e30", 9, "overflow"),
+        // No plan wins this prize.
+        (
+            "2 3 5\nEND\nSECTION Terminals\nTerminals 2\nT 1",
+            "2 2 5\nEND\nSECTION Terminals\nTerminals 2\nTP 1 1e30",
+            9,
+            "overflow",
+        ),
         ("T 1", "RootP 4", 9, "the root 4 is unknown"),
         ("T 1\nT 3", "TP 1 2\nTP 1 2", 10, "given twice"),
         ("T 3\nEND", "RootP 3\nEND\nSECTION Groups\nGroups 1\nG 3\nEND", 10, "a root cannot be a group"),

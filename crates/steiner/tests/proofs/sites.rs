@@ -138,6 +138,34 @@ fn penalties_that_no_best_plan_needs_do_not_overflow_the_tolls() {
 }
 
 #[test]
+fn prizes_that_every_best_plan_wins_do_not_overflow_the_tolls() {
+    let mut solved = 0;
+    for seed in 0..900 {
+        let (mut request, mut random) = (Request::small(seed), rand_pcg::Pcg64Mcg::seed_from_u64(seed));
+        request.case.decimals = 0;
+        let prizes = request.prizes.iter_mut().map(|prize| &mut prize.1);
+        let edges = request.case.edges.iter_mut().map(|edge| &mut edge.2).take(seed as usize % 3);
+        prizes
+            .filter(|_| random.random_bool(0.4))
+            .take(4)
+            .chain(edges)
+            .for_each(|cost| *cost = TOO_DEAR - seed % 2);
+        let Some(optimum) = request.optimum().filter(|&cost| cost < TOO_DEAR / 2) else { continue };
+        let (text, plan) = (request.stp(), solve(&request, Settings::default(), 1).unwrap());
+        assert_eq!(request.check_plan(&plan), Ok(optimum), "seed {seed}");
+        let mut bytes = &certify_file(&text, random_settings(seed), 1)[..];
+        let certificate = proof::Certificate::open(&mut bytes).unwrap();
+        let file = certificate.choose(proof::Instance::parse(text.as_bytes()).unwrap());
+        let truth = file.parse_cost(&optimum.to_string()).unwrap();
+        assert_eq!(certificate.check(&file, 1), Ok(Proved::Optimum(truth)), "seed {seed}");
+        let ends = Vec::from_iter(plan.iter().map(|edge| [edge.0 - 1, edge.1 - 1]));
+        assert_eq!(file.cost_of_plan(&ends), Ok(truth), "seed {seed}");
+        solved += usize::from(request.prizes.iter().any(|prize| prize.1 > TOO_DEAR / 2));
+    }
+    assert!(solved > 200, "{solved}");
+}
+
+#[test]
 fn no_size_of_a_penalty_refuses_a_map() {
     let mut chosen = 0;
     for seed in 0..150 {

@@ -123,13 +123,15 @@ impl Round<'_> {
         ending: impl Fn() -> Option<Status>,
     ) -> Result<(Trial, String)> {
         let (file, started) = (self.curve.variant(price, &Budget::unlimited())?, Instant::now());
-        let loaded = Loaded::parse(&file, self.settings.solver()?)?;
+        let (mut settings, loaded) = (self.settings.clone(), Loaded::parse(&file, self.settings.solver()?)?);
+        let again = |finer: &JobSettings| anyhow::Ok(Loaded::parse(&file, finer.solver()?).ok());
+        let loaded = settings.keep_prizes(loaded, again)?;
         let options = Options { threads, ..Options::default() };
         let run = Run::new(loaded.instance(), &options, self.gap.and_then(gap_ppm), None, None)?;
         loaded.solution_of_start().map(Found::tree).iter().for_each(|found| run.offer(found));
         run.finish(PATIENCE, || ending().is_none())?;
         UNREAD.fetch_add(1, Ordering::Relaxed);
-        let settings = self.settings.clone().for_file(&loaded, Vec::new());
+        let settings = settings.for_file(&loaded, Vec::new());
         let (view, name) = (proved_if_free(run.view(), &settings), self.curve.name_of(price));
         let mut answer = outline(&view, &settings);
         if !answer.status.is_proved() {
