@@ -5,7 +5,7 @@ use crate::remote::{address, revoked_machines, warn_if_exposed};
 use crate::show;
 use anyhow::{Context, Result, ensure};
 use api::{Client, Credential, Revoked};
-use peer::access::{Authority, Issued, Kind, NewKeys, Step};
+use peer::access::{Authority, Issued, Kind, NewKeys, Statement, Step};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use tokio::time::timeout;
@@ -75,6 +75,21 @@ impl Keys {
         let lines = self.change(sign)?;
         NewKeys::after(&self.keys)?.iter().try_for_each(|new| new.record(&lines))?;
         Ok(lines)
+    }
+
+    /// It is unsettled until it is declared or dropped, for the keys that have replaced these too.
+    pub fn sign_retirement(&self, site: &str) -> Result<String> {
+        let line = self.change(|authority| authority.sign_retirement(site))?;
+        NewKeys::after(&self.keys)?.iter().try_for_each(|new| new.add_unsettled(&line))?;
+        Ok(line)
+    }
+
+    pub fn drop_unsettled(&self, retirement: &Statement) -> Result<()> {
+        NewKeys::after(&self.keys)?.iter().try_for_each(|new| new.settle(retirement))?;
+        self.change(|authority| {
+            authority.unsettled.settle(retirement);
+            Ok(())
+        })
     }
 
     pub fn read(&self) -> Result<Authority> {

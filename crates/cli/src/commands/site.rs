@@ -45,15 +45,12 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         }
         Action::Retire { name, keys, fleet } => {
             fleet.require_peers()?;
-            let line = keys.change(|authority| authority.sign_retirement(&name))?;
+            let line = keys.sign_retirement(&name)?;
             let (retired, retirement) = (fleet.tell(&keys, &[line]), Statement::SiteRetired(name));
             let kind =
                 retired.as_ref().err().and_then(|error| Some(error.downcast_ref::<api::Error>()?.kind));
             if kind == Some(api::ErrorKind::Refused) {
-                keys.change(|authority| {
-                    authority.unsettled.settle(&retirement);
-                    Ok(())
-                })?;
+                keys.drop_unsettled(&retirement)?;
             }
             let retired = retired?;
             keys.declare(|authority| Ok(vec![authority.record(&retirement)?]))?;

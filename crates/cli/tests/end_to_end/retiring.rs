@@ -56,9 +56,9 @@ fn the_restart_for_a_retirement_does_not_cost_a_bare_majority_its_quorum() {
 }
 
 /// The command is killed while it waits for the reply. Returns the keys as it has left them.
-fn interrupt_a_retirement(fleet: &Fleet) -> [(&'static str, String); 2] {
+fn interrupt_a_retirement(fleet: &Fleet, keys: &str) -> [(&'static str, String); 2] {
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let words = format!("site retire c --keys . --peer {}", silent.local_addr().unwrap());
+    let words = format!("site retire c --keys {keys} --peer {}", silent.local_addr().unwrap());
     let mut command = fleet.desk.command(&words).spawn().unwrap();
     let _call = silent.accept().unwrap();
     command.kill().and_then(|()| command.wait()).unwrap();
@@ -78,7 +78,7 @@ fn new_keys_keep_a_retirement_whose_command_was_interrupted() {
     let mut fleet = Fleet::of("abc");
     await_readiness(&fleet, 3);
     fleet.kill(2);
-    let before = interrupt_a_retirement(&fleet);
+    let before = interrupt_a_retirement(&fleet, ".");
     eventually("it is retired", || retire(&fleet, 'c').code == Some(0));
     before.iter().for_each(|(name, text)| fleet.desk.write(name, text));
     assert!(
@@ -88,9 +88,35 @@ fn new_keys_keep_a_retirement_whose_command_was_interrupted() {
 }
 
 #[test]
+fn and_one_that_was_sent_with_keys_which_were_replaced_already() {
+    for rekeyings in [[0, 1], [1, 1]] {
+        let mut fleet = Fleet::stopped("abc");
+        // A retirement makes the peers read their files again.
+        let old_files = ["machine-0.toml", "machine-1.toml"];
+        old_files.iter().for_each(|file| fleet.desk.write(file, fleet.desk.read("fleet.toml")));
+        fleet.start_all();
+        await_readiness(&fleet, 3);
+        fleet.kill(2);
+        let said = fleet.desk.run("init . --rekey").exits(0).stdout;
+        let old = said.split_whitespace().last().unwrap();
+        let before = interrupt_a_retirement(&fleet, old);
+        let words = format!("site retire c --keys {old} --peer {}", fleet.api(0));
+        eventually("it is retired", || fleet.desk.run(&words).code == Some(0));
+        before.iter().for_each(|(name, text)| fleet.desk.write(name, text));
+        let has_restarted = |peer| fleet.desk.read(&format!("log-{peer}")).matches(" started ").count() > 1;
+        eventually("both have read them", || (0..2).all(has_restarted));
+        old_files.iter().for_each(|file| std::fs::remove_file(fleet.desk.path(file)).unwrap());
+        assert!(
+            !rekeyings.map(|count| restart_with_new_keys(&mut fleet, count)).contains(&true),
+            "it is back"
+        );
+    }
+}
+
+#[test]
 fn but_none_that_the_fleet_never_took() {
     let mut fleet = Fleet::of("abc");
-    interrupt_a_retirement(&fleet);
+    interrupt_a_retirement(&fleet, ".");
     assert!([1, 2].iter().all(|&rekeyings| restart_with_new_keys(&mut fleet, rekeyings)));
     assert!(!fleet.desk.read("fleet.toml").contains("retired-site"));
 }

@@ -44,6 +44,22 @@ impl NewKeys {
         Ok(statements.map(|it| old.statement(&Statement::ForNewKeys(new.statement(&it)))).collect())
     }
 
+    /// Before the old keys send this line. It may be these that are replaced next.
+    pub fn add_unsettled(&self, line: &str) -> Result<()> {
+        Authority::change(&self.0, |new| {
+            new.unsettled.add(line);
+            new.unsettled = new.unsettled.renewed(&new.signer()?);
+            Ok(())
+        })
+    }
+
+    pub fn settle(&self, retirement: &Statement) -> Result<()> {
+        Authority::change(&self.0, |new| {
+            new.unsettled.settle(retirement);
+            Ok(())
+        })
+    }
+
     /// Takes in what the old keys have just signed, for its lists and the files that it issues.
     pub fn record(&self, lines: &[String]) -> Result<()> {
         let mut statements = lines.iter().filter_map(|line| Statement::unchecked(line));
