@@ -12,4 +12,5 @@ A copy names its original, and a resumed job's id follows from that of the job t
 **Test.** `a_restored_job_does_not_take_the_name_from_another_branch_of_its_line` in the end-to-end `exporting.rs`, and `a_job_follows_only_its_forebears_and_the_nearest_unless_old_exports_leave_gaps` in `descent.rs`, on 1,000 random lines.
 
 **Cost.** If old exports are restored with a gap between them, and without either of the first two jobs of their branch, the name stands for both parts, and a command asks for an id.
+It needs no gap if the later job had been restored by such a release, since that kept only the id of its original.
 So it may with a gap in a line that has been restored and resumed so often that its forebears no longer fit a job's settings. They take 70 bytes each time.

@@ -13,7 +13,7 @@ Class 2. Fixed.
 
 **Fix.** Each record has a [witness](../witnesses.md), which shows all four, hard links included. A directory from before 0.5 has none, and is judged once by the times of its files (`peer/store/earlier.rs`).
 
-Some restores of such a directory leave no sign, since the release that wrote it left none: hard links that are put back if [the backup is then gone](a-restore-whose-backup-was-gone-passed-for-the-disk.md) and the old release runs again, a slow plain copy from 0.2 that begins with the fleet's mark, and a job that is deleted [with all that would tell of it](a-deleted-record-took-a-proved-job-off-the-list.md).
+Some restores of such a directory leave no sign, since the release that wrote it left none: hard links that are put back if [the backup is then gone](a-restore-whose-backup-was-gone-passed-for-the-disk.md) and [the old release runs again](an-old-release-covers-up-a-restore.md), a slow plain copy from 0.2 that begins with the fleet's mark, and a job that is deleted [with all that would tell of it](a-deleted-record-took-a-proved-job-off-the-list.md).
 They are snapshots. No one such disk takes an answer back, but [two can](two-snapshots-take-an-answer-back.md).
 
 **Test.** `every_way_to_restore_a_backup_is_noticed_whatever_was_written_since` in `peer/src/store/tests.rs`. In `peer/tests/store.rs`: `a_copy_is_told_from_the_original_until_the_peer_has_taken_note`, `a_plain_copy_of_what_an_older_release_wrote_is_told_from_the_original`, `hard_links_that_are_put_back_are_told_from_those_that_are_only_kept` and `a_record_that_is_gone_beside_what_an_older_release_left_counts_as_damaged`.

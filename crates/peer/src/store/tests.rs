@@ -308,6 +308,33 @@ fn so_does_one_of_a_single_record_that_is_moved_back_later() {
 }
 
 #[test]
+fn a_restore_from_links_makes_a_copy_though_the_old_release_has_run_since() {
+    let machine = anchored(Times::of);
+    machine.run("cp -al data backup; sleep 0.1; rm data/*; cp -al backup/. data; rm -r backup");
+    write_as_of_old(&machine, Key::Pulse);
+    let is_doubted = machine.is_doubted();
+    known::fails("an-old-release-covers-up-a-restore", "believed", || assert!(is_doubted, "believed"));
+}
+
+#[test]
+fn a_chown_or_a_backup_by_links_that_the_old_release_has_outlived_makes_none() {
+    for script in ["chown -R $(id -u) data", "cp -al data backup", "cp -al data backup; rm -r backup"] {
+        let machine = anchored(Times::of);
+        machine.run(script);
+        write_as_of_old(&machine, Key::Pulse);
+        assert!(!machine.is_doubted(), "{script}");
+    }
+}
+
+fn write_as_of_old(machine: &Machine, key: Key) {
+    let path = machine.path(&format!("data/{key}"));
+    fs::write(&path, record("later")).unwrap();
+    let file = File::open(path).unwrap();
+    let born = Times::of(&file.metadata().unwrap()).born.unwrap_or(GRAIN);
+    file.set_modified(std::time::UNIX_EPOCH + born - Duration::from_micros(1)).unwrap();
+}
+
+#[test]
 fn nor_is_an_upgrade_a_restore_where_there_are_no_births() {
     let is_doubted = anchored(FILE_SYSTEMS[2].1).is_doubted();
     known::fails("an-upgrade-without-births-passes-for-a-restore", "a copy", || {
