@@ -74,7 +74,8 @@ fn with_a_snapshot() -> Fleet {
 fn a_disk_that_has_only_moved_keeps_its_identity() {
     let fleet = with_a_snapshot();
     await_listed(&fleet, 3);
-    assert!(!fleet.desk.read("log-3").contains("is a copy"));
+    let log = fleet.desk.read("log-3");
+    assert!(!log.contains("is a copy") && !log.contains("takes a new identity"), "{log}");
 }
 
 #[test]
