@@ -15,6 +15,7 @@ const PEERS_SHOWN: usize = 8;
 /// A lost copy of the authority may be one era ahead of the fleet.
 const LONG_STEPS: usize = 2;
 const WAIT_FOR_REFUSAL: Duration = Duration::from_secs(10);
+const UNSURE: &str = "the fleet may not know of it yet, so repeat this";
 
 #[derive(clap::Args)]
 pub struct Keys {
@@ -166,11 +167,13 @@ impl Revoke {
 impl Audience {
     pub fn revoke(&self, keys: &Keys, kind: Kind, name: &str) -> Result<()> {
         self.require_peers()?;
+        if kind == Kind::Machine {
+            self.repeat_last_step(keys, name).context(UNSURE)?;
+        }
         // Returns whether the fleet has a revocation that this copy of the authority lacked.
         let take = |step| {
             let revocations = keys.declare(|authority| authority.revoke(kind, name, step))?;
-            let mut revoked =
-                self.tell(keys, &revocations).context("the fleet may not know of it yet, so repeat this")?;
+            let mut revoked = self.tell(keys, &revocations).context(UNSURE)?;
             let is_behind = keys.change(|authority| authority.learn(&std::mem::take(&mut revoked.others)))?;
             anyhow::Ok((revoked, is_behind))
         };
@@ -182,6 +185,28 @@ impl Audience {
             next = if is_behind { Some(Step::Short) } else { long_steps.next().map(|_| Step::Long) };
         }
         self.report(&revoked, "revoked")
+    }
+
+    /// It may have reached nobody. If it came together with the next, every peer would take itself for late. The line
+    /// before it goes along, by which one that is late sees that.
+    fn repeat_last_step(&self, keys: &Keys, machine: &str) -> Result<()> {
+        let authority = keys.read()?;
+        if authority.issued_to(Kind::Machine, machine).any(|issued| !issued.revoked) {
+            return Ok(());
+        }
+        let numbered = |line: String| match Statement::unchecked(&line)? {
+            Statement::Revoked(holder) if holder.name == machine => Some((holder.serial.number()?, line)),
+            _ => None,
+        };
+        let lines = authority.credential(String::new())?.revocations;
+        let mut lines = Vec::from_iter(lines.into_iter().filter_map(numbered));
+        lines.sort();
+        let [.., (_, before), (_, last)] = &lines[..] else { return Ok(()) };
+        match self.tell(keys, &[last.clone(), before.clone()]) {
+            // A peer that has no quorum takes the next line too.
+            Err(error) if !error.to_string().contains("holds here") => Err(error),
+            _ => Ok(()),
+        }
     }
 
     pub fn has_peers(&self) -> bool {

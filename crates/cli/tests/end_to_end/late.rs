@@ -3,6 +3,7 @@
 use crate::access::{fleet, revoke, submit};
 use crate::harness::{ENDLESS, Fleet, eventually};
 use crate::solve::PATH_OF_THREE;
+use peer::access::{Authority, Kind, Step};
 use protocol::Status;
 use protocol::inspect::{ended, job_record};
 use rustix::process::Signal;
@@ -164,6 +165,26 @@ fn a_peer_that_was_only_down_keeps_its_plans_and_a_proof_that_no_other_has() {
     fleet.start(2);
     eventually("it has asked", || fleet.desk.read("log-2").contains(KEPT_VOUCHED));
     assert_eq!((end_at(&fleet, 2, &job), plan_written()), (Some(Status::Optimal), before));
+}
+
+#[test]
+fn a_revocation_that_broke_off_and_is_repeated_makes_only_the_absent_peer_late() {
+    for steps in [2, 3] {
+        let mut fleet = fleet("abc", &[("ann", "admin")]);
+        let job = submit(&fleet, "ann", PATH_OF_THREE);
+        eventually("all have a job", || (0..3).all(|peer| end_at(&fleet, peer, &job).is_some()));
+        fleet.kill(2);
+        for (step, count) in [Step::Short, Step::Long, Step::Long].into_iter().take(steps).zip(1..) {
+            let sign = |keys: &mut Authority| keys.revoke(Kind::Machine, "stolen", step);
+            let lines = Authority::change(&fleet.desk.path("."), sign).unwrap().join("\n");
+            let tell = || fleet.http(0, "POST /v1/revocations", lines.as_bytes()).0 == 200;
+            eventually("all but the last step are stored", || count == steps || tell());
+        }
+        revoke(&fleet, "machine revoke stolen --unlisted", 0);
+        assert!(!fleet.desk.read("log-0").contains("has missed"), "a peer that was in time is late");
+        fleet.start(2);
+        eventually("it has asked", || fleet.desk.read("log-2").contains(KEPT_VOUCHED));
+    }
 }
 
 /// These peers of the third site search on, and hear nobody else from before a revocation until after it.
