@@ -10,4 +10,4 @@ Class 1. Fixed. Found by the outside test of clients and connectors.
 
 **Test.** `a_date_of_removal_says_that_cable_is_gone` in `crates/maps/tests/imports/statuses.rs`.
 
-**Cost.** Cable whose retirement is still to come is left out too, and reported, since an import reads no clock. Beside a status that says built, it is refused until the column that counts is named.
+**Cost.** At first [a retirement still to come](a-retirement-to-come-left-cable-out.md) counted too. Beside a status that says built, a past one is refused until the column that counts is named.

@@ -6,7 +6,7 @@ Class 5. Fixed. Found by the outside test of clients and connectors.
 
 **Cause.** An exchange is no customer, so a file with only that seemed to have no sites.
 
-**Fix.** A file that has its exchange, and whose cables name no customer, has served none. With no exchange such a file is cables alone. [Two files are still refused](a-phase-in-layers-that-served-nobody-is-refused.md).
+**Fix.** A file that has its exchange, and whose cables name no customer, has served none. With no exchange such a file is cables alone. [Two files are read too](a-phase-in-layers-that-served-nobody-is-refused.md).
 
 **Test.** `a_first_phase_may_have_served_nobody` in `crates/maps/tests/imports/handed_back.rs`.
 

@@ -6,7 +6,7 @@ Class 5. Fixed. Found by the outside test of clients and connectors.
 
 **Cause.** All costs are counted in the finest place that any has, and a float has 17 digits whatever its size.
 
-**Fix.** Where that does not fit, they are rounded down so that their sum has 14 digits, and a note counts them. It is still refused if the median cost would keep under six, as beside a penalty. No file that was read before changes.
+**Fix.** Where that does not fit, they are rounded down so that their sum has 14 digits, and a note counts them. It is still refused if the median cost would keep under six, as beside a penalty. No file that was read before changes, so where each cost fits and a tree does not, `solve` still asks for `--round`. Revenues are not rounded here either.
 
 **Test.** `computed_costs_lose_only_their_noise_and_that_is_said` in `crates/maps/tests/imports/towns.rs`.
 

@@ -93,8 +93,13 @@ pub fn show_changes(comparison: &Comparison, as_json: bool) -> Result<()> {
         return Ok(show::json(&comparison.summary())?);
     }
     show::layer::<10>(&comparison.table, 1)?;
-    if !comparison.has_sites {
-        show::line("A file has no sites, so only cables are compared.")?;
+    match (comparison.has_sites, comparison.has_cables) {
+        (true, true) => {}
+        (false, true) => show::line("A file has no sites, so only cables are compared.")?,
+        (true, false) => show::line("A file has no cables, so only sites are compared.")?,
+        (false, false) => {
+            show::line("One file has no sites and the other no cables, so neither are compared.")?
+        }
     }
     for change in ["added", "dropped"].into_iter().filter(|_| comparison.has_sites) {
         let ids = comparison.sites_that_are(change);

@@ -75,9 +75,9 @@ pub fn mark(
     let alone = cables.iter().zip(&customers).filter(|own| own.0.is_empty() && !own.1.is_empty());
     let mut alone = Vec::from_iter(alone.map(|(_, own)| own));
     // A first phase may have only dug towards its customers.
-    let serves_none = |file: usize| {
-        has_sites[file] && ends(&cables[file]).is_some_and(|ends| ends.values().all(|end| !end.is_named))
-    };
+    let names_none =
+        |ends: &Option<Ends>| ends.as_ref().is_some_and(|ends| ends.values().all(|end| !end.is_named));
+    let serves_none = |file: usize| has_sites[file] && names_none(&ends(&cables[file]));
     let parts = without_sites.into_iter().filter(|&file| !serves_none(file));
     let mut parts = Vec::from_iter(parts.map(|file| &cables[file]));
     // One plan's cables may be in several files.
@@ -92,9 +92,14 @@ pub fn mark(
         let belongs = |own: &&Vec<_>| ends.as_ref().is_none_or(|ends| are_served_at(own, ends));
         alone.iter().position(belongs).map(|place| alone.remove(place)).is_none()
     });
+    // Such a phase's layer of sites has only exchanges. Any further cables alone leave open which it goes with.
+    parts.retain(|ends| ends.as_ref().is_none_or(|ends| !ends.is_empty()));
+    let is_bare = |&file: &usize| has_sites[file] && cables[file].is_empty() && customers[file].is_empty();
+    if parts.len() == (0..cables.len()).filter(is_bare).count() && parts.iter().all(names_none) {
+        parts.clear();
+    }
     for ends in parts {
         match ends {
-            Some(ends) if ends.is_empty() => {}
             Some(ends) => {
                 let named = named(&ends, sites)?;
                 let is_lit = |own: &Identity| !own.id.iter().any(|id| apart.is_dark(id, own.at));

@@ -48,6 +48,8 @@ pub struct Comparison {
     pub difference: Difference,
     /// If one has only its cables, no sites, fees or revenues are compared.
     pub has_sites: bool,
+    /// If one has only its sites, no cables are compared, and the total is not known.
+    pub has_cables: bool,
 }
 
 impl Comparison {
@@ -55,6 +57,7 @@ impl Comparison {
     pub fn new(a: &Drawing, b: &Drawing, budget: &Budget) -> Result<Self, ImportError> {
         let (mut cables, mut sites, mut totals) = (Vec::new(), Vec::new(), BTreeMap::<String, Totals>::new());
         let has_sites = !a.sites.is_empty() && !b.sites.is_empty();
+        let has_cables = !a.lacks_cables() && !b.lacks_cables();
         let served = [a, b].map(|plan| if has_sites { plan.served() } else { Vec::new() });
         let cover = |plan: &Drawing| <[_; 2]>::from(rayon::join(|| plan.cover(false), || plan.cover(true)));
         let ((has_twin, bills), covers) = rayon::join(
@@ -81,7 +84,8 @@ impl Comparison {
                 Ok::<_, Crowded>((bill::class(&cable.fields), cable.fields.bytes(100), whole, parts))
             };
             let mut shown = Vec::new();
-            for (cable, split) in plan.cables.iter().zip(budget.map(&plan.cables, split)) {
+            let compared = if has_cables { &plan.cables[..] } else { &[] };
+            for (cable, split) in compared.iter().zip(budget.map(compared, split)) {
                 let (class, bytes, whole, parts) = split?;
                 let totals = totals.entry(class).or_default();
                 totals.all[side].add(&whole);
@@ -126,9 +130,10 @@ impl Comparison {
         Ok(Self {
             cables: Layer { name: "cables", shape: Some(Shape::Line), columns: &["change"], rows: cables },
             sites: Layer { name: "sites", shape: Some(Shape::Point), columns: &["change"], rows: sites },
-            table: table(Vec::from_iter(totals), forgone, have_plans),
+            table: table(Vec::from_iter(totals), forgone, have_plans, has_cables),
             difference,
             has_sites,
+            has_cables,
         })
     }
 
@@ -149,6 +154,7 @@ impl Comparison {
             Fields::default().with("difference", &self.difference).with("total", total).with("table", &table);
         summary
             .with("cables_alone", (!self.has_sites).then_some(true))
+            .with("sites_alone", (!self.has_cables).then_some(true))
             .with("added_sites", self.sites_that_are("added"))
             .with("dropped_sites", self.sites_that_are("dropped"))
     }
@@ -189,7 +195,12 @@ fn share_of(whole: &Item, polyline: &[Position]) -> Item {
 }
 
 /// A side with no plan has no amounts, and nothing is a change from it.
-fn table(mut classes: Vec<(String, Totals)>, forgone: Option<[Item; 2]>, [has_a, has_b]: [bool; 2]) -> Layer {
+fn table(
+    mut classes: Vec<(String, Totals)>,
+    forgone: Option<[Item; 2]>,
+    have_plans: [bool; 2],
+    has_total: bool,
+) -> Layer {
     let mut total = Totals::default();
     for (_, class) in &classes {
         total
@@ -202,6 +213,7 @@ fn table(mut classes: Vec<(String, Totals)>, forgone: Option<[Item; 2]>, [has_a,
     classes.push(("total".into(), total));
     classes.extend(forgone.map(|all| ("revenue forgone".into(), Totals { all, ..Totals::default() })));
     let row = |(class, Totals { all: [a, b], own: [dropped, added] })| {
+        let [has_a, has_b] = have_plans.map(|has_plan| has_plan && (has_total || class != "total"));
         let (mut fields, has_both) = (Fields::default().with("class", class), has_a && has_b);
         let items = [(has_a, &a), (has_b, &b), (has_both, &added), (has_both, &dropped)];
         let known = |names: &'static [&str]| {

@@ -8,6 +8,7 @@ use super::items::amount;
 use super::seal;
 use crate::error::quote;
 use crate::parallel::drop_aside;
+use crate::price::row::SHAPEFILE_LETTERS;
 use crate::read::gis::write::Row;
 use crate::read::gis::{self, Dataset, Feature, Fields, Purpose, Reader, is_dropped, is_of_plan};
 use crate::{Budget, ImportError};
@@ -44,18 +45,27 @@ impl Drawing {
 
     pub(super) fn figures_by(&self, bill: &Bill) -> Figures {
         let figures = Figures::new(&self.head, bill);
-        if self.is_one_layer() { figures.of_one_layer() } else { figures }
+        match (self.lacks_cables(), self.is_one_layer()) {
+            (true, _) if self.head.text(&["cost"]).is_none() => figures.of_sites_alone(),
+            (true, _) | (_, true) => figures.of_one_layer(),
+            _ => figures,
+        }
     }
 
     /// A layer's own file has the whole plan's head and a seal, under the layer's name.
     fn is_one_layer(&self) -> bool {
-        let has_cable =
-            |Row { fields, .. }: &Row| amount(fields, "cost_share") > Some(fee(fields).unwrap_or_default());
-        match self.head.get(seal::SEAL).and(self.head.text(&["name"])).as_deref() {
-            Some("cables" | "report") => self.sites.is_empty(),
-            Some("sites") => self.cables.is_empty() && self.sites.iter().any(has_cable),
-            _ => false,
-        }
+        let name = self.head.get(seal::SEAL).and(self.head.text(&["name"]));
+        matches!(name.as_deref(), Some("cables" | "report")) && self.sites.is_empty()
+    }
+
+    /// Whether its sites tell of cables that the file does not have. A plan may also need none.
+    pub(super) fn lacks_cables(&self) -> bool {
+        let has_cable = |Row { fields, .. }: &Row| {
+            let metres = fields.text(&["route_metres", &"route_metres"[..SHAPEFILE_LETTERS]]);
+            metres.is_some_and(|own| own.parse().is_ok_and(|metres: f64| metres > 0.0))
+                || amount(fields, "cost_share") > Some(fee(fields).unwrap_or_default())
+        };
+        self.cables.is_empty() && self.sites.iter().any(has_cable)
     }
 
     pub(super) fn bill(&self) -> Bill {

@@ -29,6 +29,7 @@ const COLUMNS: &[&str] = &[
 
 const OTHER_PRICE: &str = "they put different prices on a premise that is left unserved";
 const NO_SITES: &str = "one of them has only its cables, and no fees or revenues";
+const NO_CABLES: &str = "one of them has only its sites, and no cables";
 const OTHER_RULES: &str = "one of them has the drops of an older release; import that again";
 const OTHER_DROPS: &str =
     "the change alone cannot do that, but the cheaper plan was offered drops that the other was not";
@@ -63,6 +64,9 @@ pub struct Figures {
     lacks_sites: bool,
     #[serde(skip)]
     sites_count: bool,
+    /// Whether it has no cost, for want of its cables.
+    #[serde(skip)]
+    lacks_cables: bool,
 }
 
 /// By how much a second optimum is dearer than a first. Each amount may be negative.
@@ -116,6 +120,7 @@ impl Figures {
             status,
             lacks_sites,
             sites_count: bill.has_revenues() || bill.fees.served.sites > 0,
+            lacks_cables: false,
         }
     }
 
@@ -144,6 +149,11 @@ impl Figures {
         }
     }
 
+    /// Saved again without the plan's head, which had its cost.
+    pub(super) fn of_sites_alone(self) -> Self {
+        Self { cost: None, lacks_cables: true, ..self.of_one_layer() }
+    }
+
     pub fn lacks_its_instance(&self) -> bool {
         self.sites.is_none() && self.spent.is_none() && self.terms.is_none() && !self.lacks_sites
     }
@@ -163,7 +173,8 @@ impl Figures {
         let has_other_price = self.price != other.price
             || (self.price.as_deref() == Some("") && self.lineage.instance != other.lineage.instance);
         let is_partial = (self.lacks_sites && other.sites_count) || (other.lacks_sites && self.sites_count);
-        has_other_price.then_some(OTHER_PRICE).or(is_partial.then_some(NO_SITES))
+        let lack = (self.lacks_cables || other.lacks_cables).then_some(NO_CABLES);
+        has_other_price.then_some(OTHER_PRICE).or(lack).or(is_partial.then_some(NO_SITES))
     }
 
     /// Whether their optima differ in a way that the changes between them cannot cause.
@@ -210,8 +221,10 @@ impl Figures {
             None if doubt == Some(OTHER_PRICE) => {
                 format!("{} {} The two cannot be compared: {OTHER_PRICE}.", earlier.words(), self.words())
             }
-            None if mismatch.is_some() => format!("The two costs cannot be compared: {NO_SITES}."),
-            None => [earlier, self].map(Self::words).join(" "),
+            None => match mismatch {
+                Some(lack) => format!("The two costs cannot be compared: {lack}."),
+                None => [earlier, self].map(Self::words).join(" "),
+            },
             Some(found) => {
                 let than = match found.strip_prefix('-') {
                     Some(less) => format!("{less} less than"),

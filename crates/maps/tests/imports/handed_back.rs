@@ -2,7 +2,7 @@
 
 use crate::town::{Solved, Town, dataset, layer, lines, point};
 use gridwise_maps::plan::{Comparison, Detail, Drawing};
-use gridwise_maps::{Budget, Import, Rules};
+use gridwise_maps::{Budget, Import, ImportError, Imported, Rules};
 use serde_json::{Value, json};
 
 const TARIFFS: &str = "class,price\nconnection,150\n*,10\n";
@@ -26,6 +26,10 @@ fn layers(plan: &Value) -> [Vec<u8>; 2] {
 }
 
 fn next(town: &Town, existing: &[Vec<u8>]) -> Solved {
+    Solved::new(import(town, existing).unwrap().file)
+}
+
+fn import(town: &Town, existing: &[Vec<u8>]) -> Result<Imported, ImportError> {
     let import = Import {
         roads: Some(dataset(&town.roads)),
         sites: Some(dataset(&town.sites)),
@@ -34,7 +38,7 @@ fn next(town: &Town, existing: &[Vec<u8>]) -> Solved {
         rules: town.rules,
         ..Import::default()
     };
-    Solved::new(import.run(&Budget::unlimited()).unwrap().file)
+    import.run(&Budget::unlimited())
 }
 
 fn compare(one: &[u8], other: &[u8]) -> Value {
@@ -87,9 +91,11 @@ fn a_first_phase_may_have_served_nobody() {
     let plan = Solved::in_detail(town.plan().file, detail).map;
     next(&town, &[those(&plan, |own| own["phase"] == 1)]).assert_costs(1150.0);
     let apart = ["cable", "site"].map(|kind| those(&plan, |own| own["phase"] == 1 && own["kind"] == kind));
-    known::fails("a-phase-in-layers-that-served-nobody-is-refused", "cables alone", || {
-        next(&town, &apart).assert_costs(1150.0);
-    });
+    next(&town, &apart).assert_costs(1150.0);
+    // These sites can go with only one layer of cables.
+    let [cables, sites] = apart;
+    let fault = import(&town, &[cables.clone(), cables, sites]).err().unwrap();
+    assert!(fault.to_string().contains("cables alone"), "{fault}");
 }
 
 #[test]
@@ -147,8 +153,23 @@ fn sites_alone_drop_no_cable() {
     let (plan, mut sites) = (street().plan(), Vec::new());
     let drawn = plan.atlas.plan(&plan.answer);
     drawn.write_layer(&drawn.sites, &mut sites).unwrap();
-    let dropped = compare(&plan.geojson, &sites)["total"]["dropped_metres"].as_f64();
-    known::fails("sites-alone-drop-every-cable", "metres are dropped", || {
-        assert!(dropped.is_none_or(|metres| metres == 0.0), "{dropped:?} metres are dropped");
-    });
+    // Only the first still has the plan's head, and so its cost.
+    for (sites, change) in [(&sites, json!(0)), (&layers(&plan.map)[1], json!(null))] {
+        for said in [compare(&plan.geojson, sites), compare(sites, &plan.geojson)] {
+            assert_eq!(said["total"], json!({"class": "total"}));
+            assert_eq!([&said["sites_alone"], &said["difference"]["cost_change"]], [&json!(true), &change]);
+            assert_eq!(
+                [&said["table"][0]["class"], &said["table"][0]["cost_b"]],
+                [&json!("connection"), &json!(300)]
+            );
+        }
+    }
+    // A plan that serves nobody does drop them all.
+    let unpaying = point([200.0, 0.0], json!({"id": "a", "revenue": 1}));
+    let sites = layer([point([0.0, 0.0], json!({"id": "x", "source": 1})), unpaying]);
+    let said = compare(&plan.geojson, &Town { sites, ..street() }.plan().geojson);
+    assert_eq!(
+        [&said["sites_alone"], &said["total"]["dropped_cost"]],
+        [&json!(null), &said["total"]["cost_a"]]
+    );
 }

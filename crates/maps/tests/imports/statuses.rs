@@ -145,6 +145,19 @@ fn a_built_drop_is_one_in_any_case() {
 }
 
 #[test]
+fn a_retirement_that_may_be_to_come_is_not_taken_for_past() {
+    let later = ["2045-06-30", "31.12.2099", "4712-12-31", "06/30/45", "20450630", "2382393600000", "2045"];
+    for date in later {
+        assert_refused(cables(&[json!({"retire_date": date})]), "may be still to come");
+        cables(&[json!({"retire_date": date, "status": "operational"})]).plan().assert_costs(0.0);
+        cables(&[json!({"retire_date": date, "status": "planned"})]).plan().assert_costs(100.0);
+    }
+    for date in ["1 Apr 2021", "20210401", "1617235200000", "2021/04/01 00:00:00", "4/1/2021 12:00"] {
+        cables(&[json!({"retire_date": date})]).plan().assert_costs(100.0);
+    }
+}
+
+#[test]
 fn a_date_of_removal_says_that_cable_is_gone() {
     for heading in [
         "decommissioned",

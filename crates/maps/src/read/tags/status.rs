@@ -3,7 +3,7 @@
 //! Cable whose status is not understood is not free: the file is refused, with what to give.
 
 use super::progress::{self, EMPTIED, NEW, is_planned_by_us, sayings, was_there};
-use super::status_column::{Column, FEW_VALUES, fits, in_an_unknown_language};
+use super::status_column::{Column, FEW_VALUES, fits, in_an_unknown_language, may_end_later};
 use super::status_words::{Heading, Word, is_plainly_built, unbuilt_folder};
 use crate::error::{first_few, quote, quote_all};
 use crate::hashing::{HashMap, HashSet};
@@ -264,7 +264,10 @@ impl<'a> Statuses<'a> {
             let text = own.get(name).map_or("", String::as_str);
             Some((name, text, column.values.get(text).map(|value| value.1).or(column.blank)?))
         };
-        let said = Vec::from_iter(self.bound.iter().filter_map(says));
+        let mut said = Vec::from_iter(self.bound.iter().filter_map(says));
+        if said.iter().any(|own| own.2 == Word::Built) {
+            said.retain(|&(name, text, word)| word != Word::Unknown || !may_end_later(name, text));
+        }
         let find = |is_it: fn(Word) -> bool| said.iter().find(|own| is_it(own.2));
         match (
             find(|word| word > Word::Unknown),
@@ -280,6 +283,15 @@ impl<'a> Statuses<'a> {
                 ))
             }
             (Some(&(name, text, _)), ..) => Ok(Status::Unbuilt((name.clone(), text.into()))),
+            (_, Some(&(name, text, _)), _) if may_end_later(name, text) => Err(Doubt(
+                format!(
+                    "its {} is {}, which may be still to come. If such cable is in use, give --column status=none. If all \
+                     cable with a date there is gone, name that column as --column status=HEADING",
+                    quote(name),
+                    quote(text)
+                ),
+                Some((name.clone(), text.into())),
+            )),
             (_, Some(&(name, text, _)), _) => Err(Doubt(
                 format!(
                     "it is not known whether cable whose {} is {} is built. That column has {}. Give each value that means built as \

@@ -10,6 +10,8 @@ use crate::read::word::is_among;
 use indexmap::IndexMap;
 
 const DIGITS_OF_A_YEAR: usize = 4;
+const PAST_YEARS: std::ops::Range<u64> = 1900..2027;
+const MILLISECONDS_A_YEAR: u64 = 31_556_952_000;
 /// A column with no more different values may be a status in some other language.
 pub const FEW_VALUES: usize = 6;
 /// These hold no status, in whatever language their values are.
@@ -68,6 +70,28 @@ fn is_no_date(text: &str) -> bool {
     !is_date(text)
         || first.starts_with("1970-01-01")
         || first.split(|letter: char| !letter.is_ascii_digit()).any(is_odd)
+}
+
+/// Whether a date is from before this release. An import reads no clock, so that the same files give the same instance.
+fn is_past(text: &str) -> bool {
+    let runs =
+        Vec::from_iter(text.split(|letter: char| !letter.is_ascii_digit()).filter(|run| !run.is_empty()));
+    let number = |run: &str| run.parse::<u64>().ok();
+    let year = match runs[..] {
+        // ArcGIS counts milliseconds.
+        [run] if matches!(run.len(), 12 | 13) => number(run).map(|time| 1970 + time / MILLISECONDS_A_YEAR),
+        [run, ..] if matches!(run.len(), 4 | 8 | 14) => number(&run[..DIGITS_OF_A_YEAR]),
+        [day, _, year, ..] if year.len() == 2 && number(day) <= Some(31) => {
+            number(year).map(|year| 2000 + year)
+        }
+        _ => runs.iter().find(|run| run.len() == DIGITS_OF_A_YEAR).and_then(|run| number(run)),
+    };
+    year.is_some_and(|year| PAST_YEARS.contains(&year))
+}
+
+/// Of a value that was not understood: whether it is the end of a cable's use, and may be still to come.
+pub fn may_end_later(heading: &str, text: &str) -> bool {
+    is_of_an_end(heading) && !is_no_date(text)
 }
 
 fn is_label(name: &str) -> bool {
@@ -162,7 +186,8 @@ impl Column {
             self.values.iter_mut().filter(|_| is_named || has_ends || heading != Heading::Other)
         {
             *word = match (flags, flag(text) != Some(false)) {
-                _ if has_ends && !is_no_date(text) => Word::Absent,
+                _ if has_ends && !is_no_date(text) && (is_named || is_past(text)) => Word::Absent,
+                _ if has_ends && !is_no_date(text) => Word::Unknown,
                 (_, is_no_no) if has_ends && (is_date(text) || !is_no_no) => Word::Blank,
                 (Some(_), _) if flag(text).is_none() && !name.contains(':') => Word::Unknown,
                 (Some(true), true) => Word::Built,
@@ -183,7 +208,7 @@ impl Column {
         }
         // A column with a yes and no no can only be there to tell the blanks apart.
         let is_marked = flags == Some(true) && !self.has(|word| word != Word::Built);
-        let is_status = is_named || heading == Heading::Status || flags.is_some() || has_status;
+        let is_status = is_named || heading == Heading::Status || flags.is_some() || has_status || has_ends;
         is_status.then_some(if is_marked { Word::Absent } else { Word::Blank })
     }
 }
