@@ -590,3 +590,27 @@ Expected failures that became plain tests, with the same assertions, are left ou
 | The test of links before the upgrade (591627ff) | In part: it slept past the unsafe second | Stricter on restores, with 12 cases for 4. The backup is an expected failure again |
 | `nor_until_they_have_that_of_a_job_that_still_runs`, `heirs_outvote_a_snapshot`, `an_endgame_that_is_saved_after_each_pass_keeps_its_gap_and_its_proof` | Too weak: each passed with a bug planted | Stricter. Every assertion stays |
 | `test_a_field_of_the_other_kind_of_plan_is_not_dropped` | Outdated: its field moved within the form | The same input and assertions |
+
+## Second readings before 0.5: plans, marks, copies and the check of durability
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `new_keys_keep_a_retirement_whose_command_was_interrupted` | Yes. Keys from before the command began are those of an operator whose stolen keys a thief has used, and that retirement must be dropped | Yes. Same assertion, after one and after two more `--rekey`. It kills the command at a silent socket; a command killed after a real peer took it behaves the same (shared and named files) |
+| `an_export_without_branches_follows_no_job_of_another_branch` | Its ids were made up and its field is gone | Yes. The property test fails with the guess by places, and with no links; the end-to-end test fails with the guess |
+| `copied_disks.rs`, the count awaited | No, it was an expected failure | Slightly looser in time: it waits the same 15 s and then until the count is right, where the old read once. The count and the added steps are as strict |
+| `an_export_that_names_branches_is_of_format_2` | Its field is gone | Yes |
+| `a_disk_that_has_only_moved_keeps_its_identity` (new) | It could not see a false twin: it looked for words that such a peer never logs | Now it also looks for the twin's line |
+| `errors_name_the_row_and_the_column` | Yes, in one row. It demanded that 5000 beside 0.30000000000000004, an ordinary computed sheet, be refused | Yes. With 5e13 it demands the same row, column and words. A new test has the exact optimum of such a sheet |
+| `cable_that_is_noted_as_unbuilt_is_still_to_pay_with_its_connections` | Yes: it asserted that cable marked `works=pending` is free | Yes: it needs a refusal that names the column and value. The named case is unchanged, and five cases are added |
+| `a_roads_own_flag_is_no_note_of_progress` | No: an expected failure, now mended | Yes: cost 0 for six attributes. It now gives `status=none`, which only settles doubts, and drops the `existing=yes` case; `laws/built.rs` covers flagged roads with no flag |
+| `a_note_of_progress_counts_under_a_heading_that_roads_have` | No: an expected failure | Stricter: the exact cost, where it asked for over 1 |
+| `the_next_quarter_goes_on_from_half_of_an_exchanges_drop` | No: an expected failure | Stricter: all 15 sets of parts, both ways. It takes parts directly, and no longer from `--phases` |
+| `test_a_copy_of_a_plans_layers_keeps_the_duct_that_it_only_taps` | No: only its mark went | The same |
+| `checks/durability.rs`, `Durable` for submissions (0876baf1) | Yes: a wipe after damage that spared the job went uncounted | Yes: damage that spares a job excuses nothing now. Its unit test fails with the old code, and with a check that excuses any damage |
+| `a_value_for_built_that_nothing_heeds_is_refused` (`tila` to `vaihe`) | No, outdated: it needs a heading that is not known, and `tila` now is | Yes: the same assertions. `tila` has a plain test |
+| `a_status_in_any_language_is_not_free` (`tila` to `vaihe`) | No, its case was fixed | Yes, and `vaihe` is still free on the real program |
+| `an_unknown_mark_among_known_origins_loses_no_exchange` | No, its cases were fixed | Yes: both old cases are plain tests that also check the message |
+| `an_unknown_word_for_anything_turns_no_row_off` | No, its case was fixed | Yes: `any` is a plain test that demands the right cost |
+| `two_origins_or_two_kinds_of_cable_need_no_flag` | No, two of three cases were fixed | Yes: both are plain tests, and SIM/OSM/IBGE stays |
+| `test_a_study_takes_huge_floats` | No, its case was fixed | Yes: the old case is a plain test that also checks the certificate (read, not run) |
+| f9991a1c: the expected failure for a certificate of huge floats | no; it passes now | stricter: it checks the certificate and the name |

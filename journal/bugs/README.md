@@ -7,7 +7,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
-| [Beside a huge prize, `--round auto` leaves a plan no digits](a-huge-prize-takes-the-digits-of-a-plan.md) | Open |
+| [A tariff's label that looks like a street turns its row off](a-label-like-a-street-turns-a-tariff-off.md) | Cannot be fixed |
 | [An unknown mark that is typed among known origins passes for one](a-mark-passes-for-an-origin.md) | Cannot be fixed |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
 | [A status in an unknown language, under an unknown heading, counts as built](a-status-in-an-unknown-language-is-built.md) | Cannot be fixed |
@@ -26,10 +26,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A building whose outer way was tagged too was two sites](a-building-tagged-twice.md) | Fixed |
 | [A building's built drop was cut short, or passed over](a-built-drop-lost-to-a-neighbours.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
+| [A built part of a drop was dug twice if it began under a building](a-built-drop-under-a-building-was-dug-twice.md) | Fixed |
 | [A built `Drop` served the neighbours](a-built-drop-with-a-capital.md) | Fixed |
 | [Existing cable that was drawn along a bridge was linked to the road beneath](a-cable-along-a-bridge-met-the-road-beneath.md) | Fixed |
 | [Existing cable that ended on a bridge was linked to the road beneath](a-cable-came-down-from-a-bridge.md) | Fixed |
 | [A cable that two earlier plans held no longer served the site at its end](a-cable-in-two-plans-lost-its-last-site.md) | Fixed |
+| [A rate card that labels a few rows had those off](a-cards-few-labels-turned-their-rows-off.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
 | [`--built 1` freed cable with `abandoned=1`](a-code-for-built-freed-abandoned-cable.md) | Fixed |
 | [A plan in another format paid its fees again](a-converted-plan-paid-its-fees-again.md) | Fixed |
@@ -51,6 +53,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A plan for one site forgot that site's built drop](a-free-dead-end-hid-a-plans-only-drop.md) | Fixed |
 | [A gnomonic system had two meanings](a-gnomonic-system-had-two-meanings.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
+| [Beside a huge prize, `--round auto` left a plan no digits](a-huge-prize-takes-the-digits-of-a-plan.md) | Fixed |
 | [A KML attribute's shown name was passed over](a-kml-fields-shown-name-was-passed-over.md) | Fixed |
 | [A known yes under `source` marked no exchange](a-known-yes-lost-an-exchange.md) | Fixed |
 | [A later phase paid no rent for leased duct](a-later-phase-paid-no-rent.md) | Fixed |
@@ -59,6 +62,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A layer's name was taken for a level](a-layers-name-was-taken-for-a-level.md) | Fixed |
 | [An id of 16 digits in a workbook lost its last](a-long-id-in-a-workbook-was-rounded.md) | Fixed |
 | [A longer row for 1.1 priced the code 1.10](a-longer-row-took-code-1-10.md) | Fixed |
+| [`POP Mairie` under `source` passed for an origin](a-mark-at-a-town-hall-passed-for-an-origin.md) | Fixed |
 | [`OLT` or `POP` under `source` passed for an origin](a-mark-passed-for-an-origin.md) | Fixed |
 | [A column that the user named did not count](a-named-column-did-not-count.md) | Fixed |
 | [A new exchange's old fee paid for its neighbour](a-new-exchanges-fee-paid-for-its-neighbour.md) | Fixed |
@@ -88,9 +92,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A road with a list of classes, or with both `class` and `highway`, got the price of any road](a-road-that-said-two-things.md) | Fixed |
 | [A road through a building was dug to its far wall](a-road-was-dug-to-a-buildings-far-wall.md) | Fixed |
 | [A road with an arc was skipped](a-road-with-an-arc-was-skipped.md) | Fixed |
+| [A road's column hid a note whose heading begins alike](a-roads-column-hid-a-note-that-begins-alike.md) | Fixed |
 | [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
 | [A GeoJSON shape's own `crs` was passed over](a-shapes-own-crs.md) | Fixed |
 | [A drop round the end of a river took a site's straight drops away](a-slanting-drop-took-straight-ones-away.md) | Fixed |
+| [Cable that is `Pendiente` under `estado` was free](a-status-with-a-capital-was-built.md) | Fixed |
 | [A stream got a class, and was dug](a-stream-got-a-class.md) | Fixed |
 | [A `Study` misread some arguments](a-study-misread-its-arguments.md) | Fixed |
 | [A variant's tree in Python had the old weights of the edges that were repriced](a-studys-tree-kept-its-old-weights.md) | Fixed |
@@ -101,6 +107,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A tariff above a blank row was a title, and a title with an amount was refused](a-tariff-above-a-blank-row-was-a-title.md) | Fixed |
 | [A tariff's `any` or `all` turned its row off](a-tariffs-any-turned-its-row-off.md) | Fixed |
 | [A tariff's `name` or `source` turned its row off](a-tariffs-label-turned-it-off.md) | Fixed |
+| [A tariff for `drops` or `track;path` priced nothing](a-tariffs-list-or-plural-priced-nothing.md) | Fixed |
 | [A cable far away could change where a town met a route that doubles back](a-tie-fell-by-the-order-of-an-index.md) | Fixed |
 | [A town beside a route was not joined to the cable that is built along it](a-town-met-only-the-first-of-two-lines.md) | Fixed |
 | [A town that was taken in lost its revenue](a-town-that-was-taken-in-lost-its-revenue.md) | Fixed |
@@ -119,6 +126,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A second phase that 0.3 wrote rents its own trench](an-old-second-phase-rents-its-own-trench.md) | Fixed |
 | [An unknown yes under `source`, beside blanks or a no, marked no exchange](an-unknown-mark-loses-an-exchange.md) | Fixed |
 | [A letter that cannot be seen hid a heading or a class](an-unseen-letter-hid-a-heading.md) | Fixed |
+| [Any four digits under `built` made a cable built](any-four-digits-made-a-cable-built.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
 | [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
@@ -246,12 +254,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [A backup at a moved keeper's old address stands for that keeper](a-backup-at-a-moved-keepers-address.md) | Open |
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
+| [A restore from hard links passes for the disk if a release before 0.5 has run on it since](an-old-release-covers-up-a-restore.md) | Open |
 | [A life that is shorter than one step of a root adds nothing](one-long-step-begins-again.md) | Open |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
 | [Snapshots of two disks take an answer back while its other holders are away](two-snapshots-take-an-answer-back.md) | Cannot be fixed |
+| [A backup at a moved keeper's old address stood for that keeper](a-backup-at-a-moved-keepers-address.md) | Fixed |
 | [Behind one address a certificate was spliced from several peers' proofs](a-certificate-was-spliced-from-several-peers.md) | Fixed |
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
 | [A crash just after a deletion lost the proof that the job's successor was to get](a-crash-after-a-forget-lost-a-late-proof.md) | Fixed |
@@ -372,6 +381,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Peers that have all missed a machine's revocation cannot tell it from the last of the fleet](a-thief-passes-for-an-operator.md) | Cannot be fixed |
 | [A clock that went back between two `--rekey` undid a revocation](a-clock-that-went-back-reordered-the-keys.md) | Fixed |
 | [After a revocation had failed, a name could be added again while its old token worked](a-failed-revocation-let-a-name-be-added-again.md) | Fixed |
+| [A repeated `machine revoke` made every peer late, and so excused the one that was](a-repeated-revoke-made-every-peer-late.md) | Fixed |
 | [After two `--rekey`s, a revocation missed the files of the first](a-second-rekeying-undid-a-revocation.md) | Fixed |
 | [`revoke` from a backup missed a credential that followed a revocation which nobody had seen](a-token-follows-an-unseen-revocation.md) | Fixed |
 | [Adding a user again left a token that only looked expired](adding-a-user-again-left-the-old-token.md) | Fixed |
@@ -533,13 +543,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A phase that served nobody is refused if its layers are two files](a-phase-in-layers-that-served-nobody-is-refused.md) | Open |
 | [A `restore` that is repeated before its first try is acknowledged makes a second job](a-repeated-restore-makes-a-second-job.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
+| [A `Study` refuses a variant that outgrows the unit of its first plan](a-variant-cannot-outgrow-the-unit-of-its-study.md) | Open |
 | [While a new answer waits for its file's second copy, the last one is refused too](a-waiting-answer-hides-the-last.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [With no times of birth and a dead machine, the upgrade from 0.4 waits for an operator](an-upgrade-without-births-passes-for-a-restore.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
-| [A `Study` refuses huge floats](python-refuses-huge-floats.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
 | [Origins or kinds of cable that are all unknown words need a flag](two-plain-words-need-a-flag.md) | Cannot be fixed |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
@@ -606,10 +616,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer waited for a file that its new feeder had already](a-new-feeder-offered-nothing.md) | Fixed |
 | [A peer that became a leaf while it caught up stayed unready](a-new-leaf-waits-for-a-checkpoint.md) | Fixed |
 | [A new fleet of one that moves in its first moment waits for its old address](a-new-peer-waits-for-its-old-address.md) | Fixed |
+| [A road's new surface refused a plan from 0.4](a-new-surface-refused-an-older-plan.md) | Fixed |
 | [A peer that had been paused advised `gridwise recover`, while every keeper lived](a-paused-peer-advised-a-recovery.md) | Fixed |
 | [A peer waited for ever to store the end of a job whose file was lost](a-peer-waits-to-store-an-end-without-a-file.md) | Fixed |
 | [A penalty that no plan needs refused a map with sites](a-penalty-overflowed-the-tolls.md) | Fixed |
 | [A penalty with which the tolls just fit refused a map](a-penalty-that-just-fits-refuses-a-map.md) | Fixed |
+| [Beside a penalty, a curve lost its points](a-penalty-took-the-points-of-a-curve.md) | Fixed |
 | [A first phase that had served nobody was refused as cables alone](a-phase-that-served-nobody-was-refused.md) | Fixed |
 | [A plan as a Shapefile was taken for one from 0.3](a-plan-as-a-shapefile-was-taken-for-an-old-one.md) | Fixed |
 | [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
@@ -629,6 +641,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
 | [Where memory was full, an easy job that had just made its plan could wait for minutes](a-search-that-is-sent-away-leaves-the-lines.md) | Fixed |
 | [A peer that was too small to read a job's file could not list its edges](a-small-peer-lists-no-edges.md) | Fixed |
+| [A small peer refused a job's variant or plan for good, though a larger one would serve it](a-small-peer-refused-a-variant-for-good.md) | Fixed |
 | [A small upload waited behind a batch](a-small-upload-waited-behind-a-batch.md) | Fixed |
 | [A star with prizes and no root took the square of its size](a-star-with-prizes-took-the-square.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
@@ -742,6 +755,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The check of probing took the square of the sites that share two places](probing-searched-a-masts-clauses.md) | Fixed |
 | [Python kept step with a balancer](python-kept-step-with-a-balancer.md) | Fixed |
 | [Through a tunnel, Python sent a file to peer after peer while the first copy was on its way](python-raced-its-own-upload.md) | Fixed |
+| [Python refused huge floats](python-refuses-huge-floats.md) | Fixed |
 | [Python took the refusal of a large file for an outage](python-took-a-refusal-for-an-outage.md) | Fixed |
 | [Python's `verify=True` ran without the checker](python-verify-is-switched-off.md) | Fixed |
 | [A job showed its starting tree, and yet said `queued`](queued-with-a-tree.md) | Fixed |
@@ -788,6 +802,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The page's short requests waited two minutes on a frozen peer](the-page-waited-two-minutes-on-a-frozen-peer.md) | Fixed |
 | [Some of the form's complaints named flags](the-pages-newer-refusals-named-flags.md) | Fixed |
 | [The program's own pages filled a peer with the least `--memory`](the-program-filled-the-smallest-peer.md) | Fixed |
+| [The program's own pages crowded a plan out of a small peer](the-programs-pages-crowded-a-plan-out.md) | Fixed |
 | [The searches of a proof's gaps were not held to twice the job](the-rounds-of-a-proofs-gaps-had-no-limit.md) | Fixed |
 | [The smallest job of a batch now and then pays for another job's turn](the-smallest-job-pays-for-anothers-turn.md) | Fixed |
 | [After some use, a peer with the least `--memory` asks no larger one for a job's edges](the-smallest-peers-cannot-ask-for-edges.md) | Fixed |

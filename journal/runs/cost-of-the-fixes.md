@@ -39,3 +39,29 @@ scripts/bench-quarter TABLE.csv target/release/gridwise 3x3 25
 ```
 
 These files were imported earlier. What the fixes to `import` cost is in [import-optima](../import-optima.md), and each bug's page has its own cost.
+
+## 0.5 beside 0.4
+
+Release 0.4 (2dc7b150) and 142ed4f4 took turns on an idle machine of 32 EPYC cores, 0.4 first. 0.4 made all the files, and the newer `gridwise bench` drove both builds. No answer was wrong.
+
+| Runs 1, 2 and 3 | 0.4 | 142ed4f4 |
+|---|---|---|
+| The quarter: proved in 60 s | 35, 33, 34 | 34, 34, 34 |
+| Seconds for the 20th job | 9.4, 8.0, 9.3 | 10.4, 10.1, 9.8 |
+| The shifted geometric mean, in seconds | 12.6, 11.3, 11.8 | 13.0, 13.5, 12.6 |
+| Core-seconds | 974, 948, 1,006 | 1,036, 1,113, 992 |
+| GB between peers | 4.42, 4.25, 4.13 | 5.73, 4.86, 5.17 |
+| GB of those between sites | 0.54, 0.53, 0.54 | 0.67, 0.65, 0.62 |
+| MiB at the largest peer | 1,954, 1,849, 1,860 | 1,702, 2,037, 2,116 |
+| `leipzig-drops` on one thread, in seconds | 28.8, 28.2, 29.1 | 29.9, 28.6, 28.4 |
+
+The quarter's jobs take about a tenth longer, and send a fifth more. The larger drafts, which keep an LP and an endgame through a death, are the likely cause. That was not traced.
+The region is no slower. In an earlier set of runs, against 76673a36, it took 26.9, 28.7 and 27.8 s with 0.4, and 28.7, 29.4 and 27.6 s with the fixes.
+Neither build proves the four cities with a reach of 200 m, or `wayleaves`, within the minute.
+
+```sh
+SEED=47 LIMIT=1 scripts/bench quarter    # with 0.4, to make the files
+gridwise bench target/bench/47/quarter/table.csv --together --seed 47 --time-limit 60 --binary BUILD \
+    --local-fleet 3x10 --shaped --kills 1000 --kill-every 10 --wipe --json
+gridwise solve leipzig-drops.stp --threads 1 --time-limit 100 --json
+```

@@ -284,7 +284,7 @@ fn a_restored_line_gets_no_second_successor() {
 #[test]
 fn an_export_that_is_ahead_of_the_fleets_job_is_restored_beside_it_once() {
     let mut fleet = Fleet::of("a");
-    let job = fleet.submit("SYNTHETIC nodes=1000000001 seed=1 pace_us=10000 lures=2000\n");
+    let job = fleet.submit("SYNTHETIC nodes=100000001 seed=1 pace_us=10000 lures=1000000\n");
     fleet.kill(0);
     let (data, backup) = (fleet.desk.path("data-0"), fleet.desk.path("backup"));
     assert!(std::process::Command::new("cp").arg("-a").args([&data, &backup]).status().unwrap().success());
