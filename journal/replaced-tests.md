@@ -614,3 +614,4 @@ Expected failures that became plain tests, with the same assertions, are left ou
 | `two_origins_or_two_kinds_of_cable_need_no_flag` | No, two of three cases were fixed | Yes: both are plain tests, and SIM/OSM/IBGE stays |
 | `test_a_study_takes_huge_floats` | No, its case was fixed | Yes: the old case is a plain test that also checks the certificate (read, not run) |
 | f9991a1c: the expected failure for a certificate of huge floats | no; it passes now | stricter: it checks the certificate and the name |
+| `an_export_that_is_ahead_of_the_fleets_job_is_restored_beside_it_once` | Yes. Its job found a better tree only every 250,000 leaves, so it failed in CI whenever the first cancel saw a tree | Yes. One now comes every 50, the job still cannot end, and no assertion changed |

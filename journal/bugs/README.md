@@ -13,7 +13,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A status in an unknown language, under an unknown heading, counts as built](a-status-in-an-unknown-language-is-built.md) | Cannot be fixed |
 | [A tariff's word for "any" in an unlisted language turns its row off](a-word-for-anything-turns-a-tariff-off.md) | Cannot be fixed |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
-| [Beside a plan's sites alone, `compare` says that every cable is dropped](sites-alone-drop-every-cable.md) | Open |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
 | [A banned drop took a neighbour's built one](a-ban-took-a-neighbours-built-drop.md) | Fixed |
@@ -85,6 +84,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A user's attribute was lost, or taken for ours](a-renamed-attribute-took-anothers-place.md) | Fixed |
 | [A restore from hard links whose backup was gone passed for the living disk at the upgrade](a-restore-whose-backup-was-gone-passed-for-the-disk.md) | Fixed |
 | [After a restore, `resume` answered with the optimum of another file](a-restored-job-resumed-as-another-problem.md) | Fixed |
+| [Cable that is to be retired in 2045 was dug again](a-retirement-to-come-left-cable-out.md) | Fixed |
 | [A ring of built cable between towns was opened where the solver chose](a-ring-between-towns-was-opened-anywhere.md) | Fixed |
 | [An area to avoid whose ring was made of several lines held nothing](a-ring-of-several-lines-held-nothing.md) | Fixed |
 | [`--force` on a ring forced the whole ring](a-ring-was-forced-all-round.md) | Fixed |
@@ -222,6 +222,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A Shapefile that was edited in place was read with a road's old course](shapefile-edit-not-seen.md) | Fixed |
 | [A Shapefile's numbers lost digits](shapefile-float-has-seven-digits.md) | Fixed |
 | [A Shapefile's names were read as Windows-1252 without a word](shapefile-names-garbled.md) | Fixed |
+| [Beside a plan's sites alone, `compare` said that every cable was dropped](sites-alone-drop-every-cable.md) | Fixed |
 | [Sites within reach of a plan's middle had routes](sites-beside-the-middle-had-routes.md) | Fixed |
 | [Rows of tariffs priced what they did not name, or nothing, without a word](tariff-rows-misread.md) | Fixed |
 | [The bill misled](the-bill-misled.md) | Fixed |
@@ -540,7 +541,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [Beside another user's batch, a map gets only three quarters of its due of large machines](a-map-borrows-too-little-of-a-large-machine.md) | Open |
-| [A phase that served nobody is refused if its layers are two files](a-phase-in-layers-that-served-nobody-is-refused.md) | Open |
 | [A `restore` that is repeated before its first try is acknowledged makes a second job](a-repeated-restore-makes-a-second-job.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [A `Study` refuses a variant that outgrows the unit of its first plan](a-variant-cannot-outgrow-the-unit-of-its-study.md) | Open |
@@ -622,6 +622,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A penalty that no plan needs refused a map with sites](a-penalty-overflowed-the-tolls.md) | Fixed |
 | [A penalty with which the tolls just fit refused a map](a-penalty-that-just-fits-refuses-a-map.md) | Fixed |
 | [Beside a penalty, a curve lost its points](a-penalty-took-the-points-of-a-curve.md) | Fixed |
+| [A phase that served nobody was refused if its layers were two files](a-phase-in-layers-that-served-nobody-is-refused.md) | Fixed |
 | [A first phase that had served nobody was refused as cables alone](a-phase-that-served-nobody-was-refused.md) | Fixed |
 | [A plan as a Shapefile was taken for one from 0.3](a-plan-as-a-shapefile-was-taken-for-an-old-one.md) | Fixed |
 | [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
