@@ -7,6 +7,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
+| [A date that is yet to come, under `built` or `install_date`, counts as built](a-date-to-come-counts-as-built.md) | Open |
 | [A tariff's label that looks like a street turns its row off](a-label-like-a-street-turns-a-tariff-off.md) | Cannot be fixed |
 | [An unknown mark that is typed among known origins passes for one](a-mark-passes-for-an-origin.md) | Cannot be fixed |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |

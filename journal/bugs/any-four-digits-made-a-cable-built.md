@@ -10,4 +10,4 @@ Class 1. Fixed. Found by the outside test of [the fix for notes of progress](a-n
 
 **Test.** `only_a_date_counts_as_a_yes` in `crates/maps/tests/imports/progress.rs`.
 
-**Cost.** A month's name in another language may be no date, and is then read as any layer's is. A date in the future is still a yes: an import does not depend on the clock.
+**Cost.** A month's name in another language may be no date, and is then read as any layer's is. [A date in the future is still a yes](a-date-to-come-counts-as-built.md).

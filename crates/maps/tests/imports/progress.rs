@@ -2,7 +2,7 @@
 
 use crate::town::{Solved, Town, area, layer, line, lines, point};
 use gridwise_maps::plan::Detail;
-use gridwise_maps::{Renames, Rules};
+use gridwise_maps::{Budget, Renames, Rules};
 use serde_json::{Value, json};
 
 const TARIFFS: &str = "class,price\nconnection,150\ndrop,90\n*,10\n";
@@ -115,6 +115,15 @@ fn only_a_date_counts_as_a_yes() {
         let fault = noted(street(TARIFFS), "built", [json!("2026-03-01"), json!(doubt)]).fault();
         assert!(fault.contains(&format!("`built` is `{doubt}`")), "{fault}");
     }
+}
+
+#[test]
+fn a_date_that_is_yet_to_come_makes_no_cable_free() {
+    known::fails("a-date-to-come-counts-as-built", "unbuilt cable is free", || {
+        let town = noted(street(TARIFFS), "install_date", [json!("2026-03-01"), json!("2098-03-01")]);
+        let cost = town.import(&Budget::unlimited()).ok().map(|own| Solved::new(own.file).cost);
+        assert!(cost.is_none_or(|cost| cost >= REST), "unbuilt cable is free");
+    });
 }
 
 #[test]
