@@ -615,3 +615,7 @@ Expected failures that became plain tests, with the same assertions, are left ou
 | `test_a_study_takes_huge_floats` | No, its case was fixed | Yes: the old case is a plain test that also checks the certificate (read, not run) |
 | f9991a1c: the expected failure for a certificate of huge floats | no; it passes now | stricter: it checks the certificate and the name |
 | `an_export_that_is_ahead_of_the_fleets_job_is_restored_beside_it_once` | Yes. Its job found a better tree only every 250,000 leaves, so it failed in CI whenever the first cancel saw a tree | Yes. One now comes every 50, the job still cannot end, and no assertion changed |
+| The row `TP 1 1e30` of `each_fault_is_named_with_its_line` (f80500b4) | Yes. That file has an optimum of 9 | The same line and word, for a prize that no plan can win |
+| The row `["c", "c", "s"]` in `answers/seal.rs` (4396176a) | Yes. It demanded the seal that took a cancel back | Inverted, with more rows. Two restored sites of three now need `recover` |
+| `copies_mislead_only_once_no_holder_is_left` (4396176a) | Yes. It required that two copies of three can mislead | Stricter. Its new line for three copies checks only that the scene is reached |
+| `what_is_no_status_takes_no_cable_away` (0538ca0a) | Yes. It required that planned cable under `tila` be imported | The same assertion under `vaihe`, and `doubts.rs` has the refusal |

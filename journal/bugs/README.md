@@ -520,6 +520,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A solve that outgrew its memory aborted, though it had a tree](solve-aborted-with-its-tree.md) | Fixed |
 | [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
 | [A peer that started, or caught up, read every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Fixed |
+| [The cover bound's first node asked for half of the room that it takes](the-covers-first-node-asked-for-half-its-room.md) | Fixed |
 | [The page timed a whole call, so on a slow line it never showed the jobs](the-page-timed-a-whole-call.md) | Fixed |
 | [The upgrade took a disk's last inodes, and no job could then be forgotten](the-upgrade-took-the-last-inodes.md) | Fixed |
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |

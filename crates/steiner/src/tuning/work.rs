@@ -39,7 +39,7 @@ pub(crate) const JUNCTION_ROW_BYTES_PER_EDGE: usize = 250;
 /// The weighting search.
 pub(crate) const WEIGHTING_BYTES_PER_EDGE: usize = 60;
 /// A worker's first node of the cover bound, for each vertex and edge.
-pub(crate) const COVER_BYTES_PER_ITEM: usize = 250;
+pub(crate) const COVER_BYTES_PER_ITEM: usize = 500;
 /// A copy of a tile's window.
 pub(crate) const WINDOW_BYTES_PER_EDGE: usize = 75;
 
