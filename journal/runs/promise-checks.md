@@ -454,3 +454,23 @@ With seed 504227931, 37 of 40 parts held, over 104,556 calls. No answer was wron
 Both had held at dfd2a1e8, on another seed. That peers have since grown dearer is not ruled out.
 
 Of the 354 reproducers none showed, and two could not set their scenes. One is the stale one above. In `a-remembered-seed-is-not-dialled` the control itself took up to 49 s, twice, on a busy machine.
+The stolen peer of that run was a build of bb87ea8d, whose messages differ, so the nine scripts that need one may have shown nothing.
+
+## At df80ad91
+
+With seed 876130965, 36 of 40 parts held, over 104,804 calls and 930 faults. The upgrades began from 0.4. No answer was wrong, lost or taken back.
+Four parts refused for too long. The machine was busy, and each of them had no idle core for three quarters of its time or more.
+
+| Part | Replayed on three cores that nothing else was given | 0.4, beside such a replay |
+|---|---|---|
+| `slow-disks` | It held | |
+| `thin-links`, 54 peers | P20 broke again | |
+| `sites-wiped-in-turn`, 54 peers | P20 and P21 broke. With seed 504227931, 6a70c75d broke P20 once and held once | It broke P20 with that seed |
+| `rival-foundings`, 42 peers | P3, P20 and P21 broke, after 17 foundings | The same, after 14 |
+
+The three large fleets used up their cores by themselves, so we count them as [starved](../bugs/starved-peers-refuse-for-too-long.md). One cause of extra work [was mended before](../bugs/a-busy-fleet-was-slow-to-leave-a-blackout.md).
+
+All 354 reproducers were played on 2876b6c2, and none showed. Four could not set their scenes: the stale `a-short-absence-fails-a-sound-job`, `a-remembered-seed-is-not-dialled` (its control took 21 s), `three-peers-fail-a-job-that-one-proves` (it ran out of time),
+and `forgotten-job-stays-in-set-aside`, which read a draft as it was renamed. The 191 of classes 1 to 3 were played again on df80ad91, and all but the stale one held.
+
+Of 100,000 fresh seeds of the simulator at 4c7240e1, one broke, by [a fault of the check](../bugs/a-check-lost-sight-of-a-copy.md).
