@@ -18,6 +18,8 @@ pub const FILE: &str = "machines";
 const REMOVAL_LASTS: u64 = 90 * 86_400;
 /// In so many seconds a copy hears of an original that runs beside it. If not, that one lists itself again.
 const TIME_TO_MEET: u64 = 5;
+/// A sighting can be dated so many seconds late: its time and its age are both rounded down, and its message may have waited.
+const LATE_SIGHTING: u64 = 2;
 /// They must fit in one of the network's questions.
 const MOST_ENTRIES: usize = 10_000;
 
@@ -114,7 +116,8 @@ impl Machines {
         let entries = lock(&self.entries);
         let (original, since) = entries.get(&own)?.standing.own_word.copy_of?;
         let mut entry = entries.get(&original)?.clone();
-        let has_moved = entry.sighting.at <= since && now > since.saturating_add(TIME_TO_MEET);
+        let has_moved = entry.sighting.at <= since.saturating_add(LATE_SIGHTING)
+            && now > since.saturating_add(TIME_TO_MEET);
         (entry.standing.removed.replace(now).is_none() && has_moved).then(|| [(original, entry)].into())
     }
 
@@ -217,6 +220,24 @@ fn is_replaced_by(others: &BTreeMap<Identity, PeerId>, entries: &Entries) -> imp
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_original_that_stopped_just_before_its_copy_began_has_moved() {
+        let (original, copy) = (Identity(1), Identity(2));
+        for (seen, has_moved) in [(100, true), (101, true), (103, false)] {
+            let peer = PeerId { site: 0, address: ([127, 0, 0, 1], 7400).into() };
+            let entry = |copy_of| Entry {
+                standing: Standing {
+                    own_word: OwnWord { copy_of, ..OwnWord::default() },
+                    ..Standing::default()
+                },
+                sighting: Sighting { at: seen, peer, api_port: None, protocol: WIRE_VERSION },
+            };
+            let machines = Machines::open(tempfile::tempdir().unwrap().path());
+            machines.merge_at([(original, entry(None)), (copy, entry(Some((original, 100))))].into(), 110);
+            assert_eq!(machines.removal_of_original(copy, 110).is_some(), has_moved, "seen at {seen}");
+        }
+    }
 
     #[test]
     fn a_wrong_clock_neither_pins_a_sighting_nor_undoes_a_removal() {
