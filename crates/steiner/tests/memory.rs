@@ -1,5 +1,6 @@
 //! What a peer that limits its memory relies on. The allocator and the warden are the whole process's.
 
+#[path = "all/common/mod.rs"]
 mod common;
 
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};

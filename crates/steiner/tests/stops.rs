@@ -3,6 +3,7 @@
 //! A loop that is deaf to the stop counts no work either, so work is taken from the processor's clock, which stands still
 //! while others run. Its unit is what the same process spends on one reading of the file. Hence its tests take turns.
 
+#[path = "all/common/mod.rs"]
 mod common;
 
 use common::{Ends, cover, grid, hubs, hypercube, tangle};

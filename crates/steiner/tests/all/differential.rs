@@ -4,9 +4,7 @@
 //!
 //! `GRIDWISE_TEST_SEEDS=1000..2000` tries other seeds.
 
-mod common;
-
-use common::{
+use crate::common::{
     Ends, LIMIT, bounds, cover, grid, hub_with_low_tolls, hubs_and_towns, hypercube, priced_cover,
     streets_with_rims, tangle,
 };

@@ -1,8 +1,6 @@
 //! The listing of full components against brute force. The attacker drops edges for as long as the checker lets it.
 
-mod common;
-
-use common::{optimum, tiny_graph};
+use crate::common::{optimum, tiny_graph};
 use gridwise_proof::format::{Ends, Listing, Step, Window};
 use gridwise_proof::reduce::{Piece, Sequel};
 use gridwise_proof::{Checked, Graph, MAX_COST, NEVER, check_window};

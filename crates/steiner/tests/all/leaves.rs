@@ -1,7 +1,6 @@
 //! Terminals that hang from the tree by dear edges: dominance among them, and the LP that treats them as groups.
 
-mod common;
-
+use crate::common;
 use gridwise_steiner::format::parse;
 use gridwise_steiner::{Assurance, Instance, Settings, Technique};
 use local::Options;

@@ -1,9 +1,7 @@
 //! Arguments against brute force. A blind witness seldom gets far here, so the attacker works out the best that is
 //! true, and then claims a little more or keeps a little less.
 
-mod common;
-
-use common::{optimum, tiny_graph};
+use crate::common::{optimum, tiny_graph};
 use gridwise_proof::format::{Argument, Ends, Literal, Merging, Method, Move, Region, Run, Side, Step};
 use gridwise_proof::reduce::{Piece, Sequel};
 use gridwise_proof::{Cost, MAX_COST, Vertex};

@@ -1,7 +1,6 @@
 //! The search below the root, its bounds and its heuristics, against brute force.
 
-mod common;
-
+use crate::common;
 use gridwise_steiner::bare_search;
 use gridwise_steiner::bound::{dual_ascent::dual_ascent, reduced_cost::Detours};
 use gridwise_steiner::branch::SharedSearch;

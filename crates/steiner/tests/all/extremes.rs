@@ -1,9 +1,7 @@
 //! Awkward shapes with awkward costs, too large for brute force. Every run must agree with every other, and
 //! one of them has the checker behind it.
 
-mod common;
-
-use common::{Ends, LIMIT, bounds, cover, grid, hubs, hypercube, tangle};
+use crate::common::{Ends, LIMIT, bounds, cover, grid, hubs, hypercube, tangle};
 use gridwise_steiner::graph::{Edge, Graph, TOO_DEAR};
 use gridwise_steiner::heuristic::quick_tree;
 use gridwise_steiner::{Assurance, Settings, Technique};
