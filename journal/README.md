@@ -16,7 +16,7 @@ Read these five first:
 4. [proof-rules](proof-rules.md): how every answer is checked by code that does not trust the solver.
 5. [bugs/](bugs/README.md): a page for each bug, with its cause and its fix. [bugs-found](bugs-found.md) has the earlier ones.
 
-[literature](literature.md) sets the earlier designs side by side, and says what we took from each.
+[literature](literature.md) sets the earlier designs side by side, and says what we took from each. [recurring-causes](recurring-causes.md) sorts the bugs into families, and [changes-to-0.5](changes-to-0.5.md) lists every change of four releases.
 
 | The protocol | |
 |---|---|
