@@ -46,6 +46,9 @@ impl Loaded {
         }
         let instance = steiner::Instance::parse_without_copy(file, settings, again)
             .map_err(|error| Failure(error.to_string()))?;
+        if instance.routes().is_some() {
+            return Err(Failure("a longest route cannot be solved yet".into()));
+        }
         Ok(Self::Steiner(Arc::new(instance.with_notes(maps::notes(file)))))
     }
 

@@ -5,7 +5,7 @@
 //! can be tight and still never refuse an honest proof.
 
 use crate::Checked;
-use crate::format::{Argument, Dual, Inequality, Leaf, Method, Move, Record, Region, Step};
+use crate::format::{Argument, Dual, Inequality, Leaf, Method, Move, Record, Region, RouteRecord, Step};
 use crate::rejection::rejection;
 
 /// Unpacked bytes for each stored byte. Real records have up to 4.
@@ -33,6 +33,12 @@ pub fn spend(bytes: u64, record: &Record) -> Checked<u64> {
 pub fn for_passes(record: &Record) -> u64 {
     match record {
         Record::Claim(_) => 0,
+        Record::Routes(RouteRecord::Plan(_)) => BYTES_PER_PASS,
+        Record::Routes(RouteRecord::Nodes { cuts, nodes }) => {
+            // Each node may price all the weights.
+            let weights: u64 = cuts.iter().map(|cut| cut.weights.len() as u64).sum();
+            BYTES_PER_PASS * cuts.len() as u64 + (BYTES_PER_PASS + for_work(weights)) * nodes.len() as u64
+        }
         Record::Reductions { steps, .. } => steps.iter().map(for_step).sum(),
         Record::Fragment { moves, .. } => for_moves(moves),
     }

@@ -1,7 +1,8 @@
 //! Checks a whole certificate. One thread follows the reductions, and the others take lemmas and fragments.
 //! Memory holds the graph, the refuted frontier and a record or two for each thread.
 
-use crate::format::{Claim, Ends, Literal, Move, PieceId, Record, Step};
+use crate::format::{Claim, Ends, Literal, Move, PieceId, Record, RouteRecord, Step};
+use crate::network::Network;
 use crate::reduce::{Piece, Sequel};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Coverage, Problem};
@@ -57,10 +58,16 @@ impl<'a> Certificate<'a> {
         if self.claim.file_hash == file.hash_without_penalties() { file.without_penalties() } else { file }
     }
 
+    /// With a longest route, a claim with a tree shows the optimum without that rule, and so only a bound.
     pub fn check(self, instance: &Instance, threads: usize) -> Checked<Proved> {
         let Self { claim, mut records } = self;
         ensure!(claim.file_hash == instance.hash, "the certificate is for another file");
         let Some(tree) = &claim.tree else {
+            if let Some(network) = instance.routes().filter(|network| network.is_feasible()) {
+                return Ok(Proved::Optimum(
+                    optimum_with_routes(network, &mut records, threads)? + instance.offset(),
+                ));
+            }
             ensure!(!instance.is_feasible(), "the claim: the terminals can be joined");
             return Ok(Proved::Infeasible);
         };
@@ -77,6 +84,41 @@ impl<'a> Certificate<'a> {
         ensure!(bound >= cost, "the tree costs {cost} units, but the proof shows only {bound}");
         Ok(Proved::Optimum(cost))
     }
+}
+
+fn optimum_with_routes(network: &Arc<Network>, records: &mut Records, threads: usize) -> Checked<Cost> {
+    let Some(Record::Routes(RouteRecord::Plan(edges))) = records.next_decoded()? else {
+        return Err(rejection!("the claim: the terminals can be joined"));
+    };
+    let cost = network.cost_of(&edges).map_err(|why| why.at("the claim"))?;
+    let refuted = Arc::new(Mutex::new(Coverage::default()));
+    with_workers(threads, |submit| {
+        while let Some(packed) = records.next_packed()? {
+            let (network, refuted, place) = (network.clone(), refuted.clone(), records.place());
+            submit(Box::new(move || {
+                check_nodes(&network, &packed, cost, &refuted).map_err(|why| why.at(place))
+            }))?;
+        }
+        Ok(())
+    })?;
+    let gap = refuted.lock().unwrap_or_else(PoisonError::into_inner).gap().filter(|_| cost > 0);
+    gap.map_or(Ok(cost), |code| Err(rejection!("no fragment refutes the node [{}]", describe(&code))))
+}
+
+fn check_nodes(network: &Network, packed: &[u8], target: Cost, refuted: &Mutex<Coverage>) -> Checked {
+    let record = frame::decode(packed)?;
+    allowance::spend(packed.len() as u64, &record)?;
+    let Record::Routes(RouteRecord::Nodes { cuts, nodes }) = record else {
+        return Err(rejection!("it is out of order"));
+    };
+    let cuts = cuts.into_iter().map(|cut| network.pass(cut)).collect::<Checked<Vec<_>>>()?;
+    let cuts = Vec::from_iter(&cuts);
+    for node in nodes {
+        let bound = network.bound(&node, &cuts)?;
+        ensure!(bound >= target, "node [{}]: its prices show only {bound}", describe(&node.code));
+        refuted.lock().unwrap_or_else(PoisonError::into_inner).insert(node.code);
+    }
+    Ok(())
 }
 
 struct Records<'a> {

@@ -1,12 +1,13 @@
 //! The checker's own reading of a SteinLib or PACE file. It refuses whatever might change the problem.
 
+use crate::network::{Edge, Limits, Network};
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
 use crate::sites::{Plain, Sites, cost_among};
 use crate::units::Ends;
 use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
-use std::collections::BTreeSet;
-use std::sync::OnceLock;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 
 const MAX_VERTICES: usize = 50_000_000;
 /// A file that declares more than this many vertices that it cannot have named keeps only those that it does name.
@@ -27,6 +28,8 @@ pub struct Instance {
     pub(crate) leaves: Vec<Vertex>,
     /// The file as it is written, unless it is plain, with the graph's offset and toll.
     written: Option<(Sites, Cost, Cost)>,
+    /// A longest route, which the graph knows nothing of.
+    routes: Option<Arc<Network>>,
     places: i64,
     kept: Kept,
     fingerprint: OnceLock<Fingerprint>,
@@ -64,6 +67,18 @@ pub(crate) struct Listing<'a> {
     pub prizes: Vec<(Vertex, Number<'a>)>,
     group_count: Option<usize>,
     groups: Vec<Vertex>,
+    has_routes: bool,
+    limit: Option<usize>,
+    pub lengths: Vec<u32>,
+    allowances: BTreeMap<Vertex, u32>,
+}
+
+/// A file, counted in so many decimal places.
+pub(crate) struct Counted {
+    pub sites: Sites,
+    pub routes: Option<Network>,
+    pub places: i64,
+    pub kept: Kept,
 }
 
 impl Instance {
@@ -74,8 +89,10 @@ impl Instance {
     /// With every cost rounded down to this many decimals. No tree of the file costs less than the optimum then.
     pub fn parse_rounded(file: &[u8], decimals: Option<u32>) -> Checked<Self> {
         let text = String::from_utf8_lossy(file).to_ascii_lowercase();
-        let (sites, places, kept) = Listing::of(&text)?.finish(decimals).map_err(|why| why.at("the file"))?;
-        let instance = Self { hash: blake3::hash(file).into(), places, kept, ..Self::default() };
+        let Counted { sites, routes, places, kept } =
+            Listing::of(&text)?.finish(decimals).map_err(|why| why.at("the file"))?;
+        let routes = routes.map(Arc::new);
+        let instance = Self { hash: blake3::hash(file).into(), routes, places, kept, ..Self::default() };
         if sites.are_plain() {
             let Sites { vertex_count, edges, required, .. } = sites;
             return Ok(Self { vertex_count, edges, terminals: required.into_iter().collect(), ..instance });
@@ -112,8 +129,17 @@ impl Instance {
         blake3::keyed_hash(&self.hash, b"without penalties").into()
     }
 
+    /// What a tree costs beyond its plan.
+    pub(crate) fn offset(&self) -> Cost {
+        self.written.as_ref().map_or(0, |written| written.1)
+    }
+
     pub fn hash(&self) -> [u8; 32] {
         self.hash
+    }
+
+    pub fn routes(&self) -> Option<&Arc<Network>> {
+        self.routes.as_ref()
     }
 
     /// The vertex that the file calls `number`.
@@ -130,7 +156,7 @@ impl Instance {
     pub fn parse_cost(&self, text: &str) -> Checked<Cost> {
         let text = text.to_ascii_lowercase();
         let number = number(&text)?;
-        let cost = in_units(&number, self.places) + self.written.as_ref().map_or(0, |written| written.1);
+        let cost = in_units(&number, self.places) + self.offset();
         ensure!(-number.1 <= self.places && cost < MAX_COST, "a cost does not fit the file's units");
         Ok(cost)
     }
@@ -181,7 +207,7 @@ impl Instance {
         for &([a, b], _) in &self.edges {
             sets.join(a, b, 0);
         }
-        sets.holds_together(&self.terminals)
+        sets.holds_together(&self.terminals) && self.routes().is_none_or(|routes| routes.is_feasible())
     }
 }
 
@@ -206,7 +232,10 @@ impl<'a> Listing<'a> {
     fn read(&mut self, words: &[&'a str]) -> Checked {
         match (self.section.as_deref(), words) {
             (_, []) | (None, ["33d32945", ..]) => {}
-            (None, ["section", name, ..]) => self.section = Some((*name).to_owned()),
+            (None, ["section", name, ..]) => {
+                self.has_routes |= *name == "routes";
+                self.section = Some((*name).to_owned());
+            }
             (Some("graph"), ["nodes", count]) => declare(&mut self.vertex_count, count)?,
             (Some("graph"), ["edges", count]) => declare(&mut self.edge_count, count)?,
             (Some("graph"), ["e", a, b, cost]) => self.edges.push(([vertex(a)?, vertex(b)?], number(cost)?)),
@@ -216,6 +245,14 @@ impl<'a> Listing<'a> {
             (Some("terminals"), ["rootp", root]) => self.roots.push(vertex(root)?),
             (Some("groups"), ["groups", count]) => declare(&mut self.group_count, count)?,
             (Some("groups"), ["g", site]) => self.groups.push(vertex(site)?),
+            (Some("routes"), ["limit", limit]) => declare(&mut self.limit, limit)?,
+            (Some("routes"), ["l", own]) => self.lengths.push(length(own)?),
+            (Some("routes"), ["a", site, limit]) => {
+                ensure!(
+                    self.allowances.insert(vertex(site)?, length(limit)?).is_none(),
+                    "a site has two limits"
+                )
+            }
             (Some(_), ["end", ..]) => self.section = None,
             (Some(name), [first, ..]) if IGNORED_SECTIONS.contains(&name) && *first != "section" => {}
             _ => return Err(rejection!("this is not part of a problem that the checker knows")),
@@ -223,8 +260,7 @@ impl<'a> Listing<'a> {
         Ok(())
     }
 
-    /// With the decimal places that its costs are counted in.
-    pub fn finish(mut self, decimals: Option<u32>) -> Checked<(Sites, i64, Kept)> {
+    pub fn finish(mut self, decimals: Option<u32>) -> Checked<Counted> {
         let vertex_count = self.vertex_count.filter(|&count| count <= MAX_VERTICES);
         let vertex_count = vertex_count.ok_or_else(|| rejection!("no usable count of vertices"))?;
         ensure!(self.section.is_none(), "a section does not end");
@@ -245,7 +281,22 @@ impl<'a> Listing<'a> {
         let places = costs.fold(0, |places, (_, power)| places.max(-power));
         ensure!(places <= MAX_PLACES, "a cost has too many decimal places");
         let places = decimals.map_or(places, |decimals| places.min(decimals.into()));
-        Ok((self.into_sites(vertex_count, places)?, places, Kept(kept)))
+        let kept = Kept(kept);
+        let routes = self.has_routes.then(|| self.routes(places, &kept)).transpose()?;
+        let sites = self.into_sites(vertex_count, places)?;
+        let routes = routes.map(|(edges, limits)| Network::new(edges, &sites, &limits)).transpose()?;
+        Ok(Counted { sites, routes, places, kept })
+    }
+
+    fn routes(&self, places: i64, kept: &Kept) -> Checked<(Vec<Edge>, Limits)> {
+        ensure!(self.lengths.len() == self.edges.len(), "the count of lengths is wrong");
+        let usual = self.limit.and_then(|limit| limit.try_into().ok());
+        let usual = usual.ok_or_else(|| rejection!("no usable limit of routes"))?;
+        let own = self.allowances.iter().filter_map(|(&site, &limit)| Some((kept.vertex(site + 1)?, limit)));
+        let edges = self.edges.iter().zip(&self.lengths);
+        let edges =
+            edges.map(|((ends, cost), &length)| Edge { ends: *ends, cost: in_units(cost, places), length });
+        Ok((edges.collect(), Limits { usual, own: own.collect() }))
     }
 
     fn into_sites(self, vertex_count: usize, places: i64) -> Checked<Sites> {
@@ -294,6 +345,10 @@ fn declare(slot: &mut Option<usize>, word: &str) -> Checked {
     let count = word.parse().map_err(|_| rejection!("a count is malformed"))?;
     ensure!(slot.replace(count).is_none(), "a count is given twice");
     Ok(())
+}
+
+fn length(word: &str) -> Checked<u32> {
+    word.parse().map_err(|_| rejection!("a length is malformed"))
 }
 
 fn vertex(word: &str) -> Checked<Vertex> {

@@ -1,6 +1,7 @@
 //! What a plan costs in the file's own numbers, with every digit and with no limit on its size.
 
-use crate::instance::{Kept, Listing, MAX_PLACES, Number, number};
+use crate::instance::{Counted, Kept, Listing, MAX_PLACES, Number, number};
+use crate::network::Network;
 use crate::rejection::{ensure, rejection};
 use crate::sites::Sites;
 use crate::tolls::{self, Tolls};
@@ -19,6 +20,9 @@ pub(crate) struct Prices {
     kept: Kept,
     /// Of the pairs that were asked for, lower end first: the costs of all their edges.
     costs: BTreeMap<Pair, Vec<BigDecimal>>,
+    routes: Option<Network>,
+    /// With those, for each of the costs: the length of its edge, and its place in the file.
+    lengths: BTreeMap<Pair, Vec<(u32, u32)>>,
     /// By the file's numbers.
     prizes: BTreeMap<u32, BigDecimal>,
     tolls: Tolls,
@@ -55,15 +59,20 @@ impl Prices {
         let lower_case = text.to_ascii_lowercase();
         let listing = Listing::of(&lower_case)?;
         let mut costs = BTreeMap::from_iter(pairs.map(|pair| (in_order(pair), Vec::new())));
-        for (ends, cost) in listing.edges.iter().filter(|([a, b], _)| a != b) {
-            if let Some(costs) = costs.get_mut(&in_order(ends.map(|end| end + 1))) {
+        let mut lengths = BTreeMap::<_, Vec<_>>::new();
+        for (edge, (ends, cost)) in (0..).zip(&listing.edges).filter(|(_, ([a, b], _))| a != b) {
+            let pair = in_order(ends.map(|end| end + 1));
+            if let Some(costs) = costs.get_mut(&pair) {
                 costs.push(exactly(cost)?);
+                if let Some(&length) = listing.lengths.get(edge as usize) {
+                    lengths.entry(pair).or_default().push((length, edge));
+                }
             }
         }
         let prizes = listing.prizes.iter().map(|(site, prize)| Ok((site + 1, exactly(prize)?)));
         let prizes = prizes.collect::<Checked<_>>()?;
-        let (sites, _, kept) = listing.finish(Some(0))?;
-        Ok(Self { tolls: tolls::read(&text, &sites, &kept), sites, kept, costs, prizes })
+        let Counted { sites, routes, kept, .. } = listing.finish(Some(0))?;
+        Ok(Self { tolls: tolls::read(&text, &sites, &kept), sites, kept, costs, routes, lengths, prizes })
     }
 
     pub fn is_plain(&self) -> bool {
@@ -125,9 +134,24 @@ impl Prices {
             .collect())
     }
 
+    /// Of parallel edges that cost the same, a plan has the shortest.
+    fn ensure_routes_kept(&self, plan: &Plan) -> Checked {
+        let Some(network) = &self.routes else { return Ok(()) };
+        let shortest = |&(pair, cost): &(Pair, &BigDecimal)| {
+            let alike = self.between(pair).zip(self.lengths.get(&pair)?).filter(|(own, _)| *own == cost);
+            alike.map(|(_, own)| own).min().map(|own| own.1)
+        };
+        let edges: Option<Vec<_>> = plan.iter().map(shortest).collect();
+        let late = network.late_vertex(&edges.ok_or_else(|| rejection!("the file has no such edge"))?);
+        late.map_or(Ok(()), |site| {
+            Err(rejection!("the route to vertex {} is over its limit", self.kept.number(site)))
+        })
+    }
+
     /// As an answer shows it, or with each number rounded down first.
     pub fn cost_of(&self, plan: &Plan, decimals: Option<u32>) -> Checked<BigDecimal> {
         let numbers = plan.iter().map(|&(_, cost)| cost).chain(self.forgone(plan)?);
+        self.ensure_routes_kept(plan)?;
         Ok(numbers.map(|number| rounded_down(number, decimals)).sum::<BigDecimal>() - self.tolls())
     }
 }

@@ -3,7 +3,7 @@
 use crate::blueprint::{Blueprint, no_evidence};
 use crate::disjoint_sets::DisjointSets;
 use crate::evidence::{Reading, Text};
-use crate::format::{self, Amount, Costs, LazyModel, Numbering, ParseError, Scale, Sites, Tolls};
+use crate::format::{self, Amount, Costs, LazyModel, Numbering, ParseError, Routes, Scale, Sites, Tolls};
 use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::presolve::Source;
@@ -24,6 +24,7 @@ pub struct Instance {
     hash: String,
     graph: Arc<Graph>,
     sites: Arc<Sites>,
+    routes: Option<Routes>,
     model: LazyModel,
     numbering: Numbering,
     costs: Costs,
@@ -99,6 +100,7 @@ impl Instance {
             name,
             graph,
             sites,
+            routes,
             model,
             numbering,
             costs,
@@ -129,6 +131,7 @@ impl Instance {
             hash: blake3::hash(bytes).to_hex()[..32].to_owned(),
             graph,
             sites,
+            routes,
             model,
             numbering,
             costs,
@@ -236,6 +239,11 @@ impl Instance {
         &self.sites
     }
 
+    /// This instance does not keep that rule: see [`crate::Ruled`].
+    pub fn routes(&self) -> Option<&Routes> {
+        self.routes.as_ref()
+    }
+
     /// The sites that a plan with these edges leaves out, with their prizes. All are in the file's own numbers.
     pub fn forgone<T>(&self, edges: &[(u32, u32, T)]) -> Vec<(u32, &Amount)> {
         let ends =
@@ -277,10 +285,29 @@ impl Instance {
         Some(self.list(tree, |edge| self.stated_cost(edge)))
     }
 
-    fn list<T>(&self, Tree { mut edges, .. }: Tree, cost: impl Fn(EdgeId) -> T) -> Vec<(u32, u32, T)> {
+    /// A solution's edges, by their places in the file.
+    pub fn edge_ids_of(&self, solution: &[u8]) -> Option<Vec<EdgeId>> {
+        Some(self.own_edges(self.tree_of(solution)?))
+    }
+
+    /// In the file's own numbers, and at its own costs.
+    pub fn stated_edges(&self, edges: &[EdgeId]) -> Vec<StatedEdge> {
+        self.in_numbers(edges, |edge| self.stated_cost(edge))
+    }
+
+    /// What a plan costs, counted in the file's finest place.
+    pub fn unrounded(&self, edges: &[StatedEdge]) -> Option<Unrounded> {
+        self.total(edges).counted_in(self.costs.finest)
+    }
+
+    fn list<T>(&self, tree: Tree, cost: impl Fn(EdgeId) -> T) -> Vec<(u32, u32, T)> {
+        self.in_numbers(&self.own_edges(tree), cost)
+    }
+
+    fn own_edges(&self, Tree { mut edges, .. }: Tree) -> Vec<EdgeId> {
         edges.retain(|&edge| (edge as usize) < self.graph.edges().len());
         edges.sort_unstable();
-        self.in_numbers(&edges, cost)
+        edges
     }
 
     fn tree_of(&self, solution: &[u8]) -> Option<Tree> {
@@ -420,6 +447,15 @@ impl Instance {
         stray.map_or(Ok(()), |stray| Err(WrongAnswer::Disconnected(self.number_of(stray))))
     }
 
+    pub fn settings(&self) -> Settings {
+        self.settings
+    }
+
+    /// The checker's own reading of the file. `None` if nothing is checked.
+    pub fn checkers_reading(&self) -> Option<Result<Arc<proof::Instance>, Failure>> {
+        self.file.as_ref().map(|file| file.instance())
+    }
+
     /// Whether any tree joins the terminals.
     pub fn is_feasible(&self) -> bool {
         self.model.graph.is_feasible()
@@ -442,13 +478,14 @@ impl Instance {
         }
     }
 
-    /// Its ends in the graph.
-    /// The first of the file's edges between these two numbers that has this stated cost.
+    /// The first of the file's edges between these two numbers that has this stated cost, and is the shortest.
     pub fn find_edge(&self, from: u32, to: u32, cost: &Amount) -> Option<EdgeId> {
         let mut ends = [self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?];
         ends.sort_by_key(|&end| self.graph.neighbours(end).len());
         let parallel = self.graph.neighbours(ends[0]).iter().filter(|next| next.vertex == ends[1]);
-        parallel.map(|next| next.edge).filter(|&edge| self.stated_cost(edge) == *cost).min()
+        let length = |edge: EdgeId| self.routes.as_ref().map(|routes| routes.lengths[edge as usize]);
+        let alike = parallel.map(|next| next.edge).filter(|&edge| self.stated_cost(edge) == *cost);
+        alike.min_by_key(|&edge| (length(edge), edge))
     }
 }
 
@@ -473,7 +510,7 @@ impl search::Instance for Instance {
 
     fn unrounded_cost_of(&self, solution: &[u8]) -> Option<Unrounded> {
         self.rounded_to()?;
-        self.total(&self.stated_edges_of(solution)?).counted_in(self.costs.finest)
+        self.unrounded(&self.stated_edges_of(solution)?)
     }
 
     fn presolver(&self, seed: u64) -> Box<dyn Presolver> {

@@ -13,7 +13,7 @@ const LAYERS: &[&str] = &[
     // The methods
     "nested", "part", "method", "exact", "separator", "virtual_edges", "branch", "blueprint", "probing", "reduce",
     // What runs them
-    "schedule", "tiles", "kinds", "presolve", "plan", "instance", "formats",
+    "schedule", "tiles", "kinds", "presolve", "plan", "instance", "ruled", "formats",
 ];
 
 #[test]

@@ -40,6 +40,7 @@ mod presolve;
 mod probing;
 mod radius;
 mod reduce;
+mod ruled;
 mod schedule;
 mod separator;
 pub mod settings;
@@ -52,8 +53,9 @@ mod virtual_edges;
 
 pub use evidence::Text;
 pub use format::ParseError;
-pub use instance::{Instance, Thrift, WrongAnswer};
+pub use instance::{Instance, StatedEdge, Thrift, WrongAnswer};
 pub use kinds::run_task;
 pub use plan::bare_search;
+pub use ruled::Ruled;
 pub use settings::{Assurance, Settings, Technique};
 pub use start::Start;

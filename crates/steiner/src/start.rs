@@ -13,7 +13,9 @@ pub struct Start {
     pub solution: Option<Solution>,
     /// The tree to show, in the file's order. If the given edges join the terminals, it costs no more than they do,
     /// even where rounding hides the difference.
-    pub(crate) edges: Vec<EdgeId>,
+    pub edges: Vec<EdgeId>,
+    /// The given edges that the file has, in its order.
+    pub given: Vec<EdgeId>,
     /// In the file's own numbers.
     pub cost: Amount,
     /// The given edges that the file does not have.
@@ -94,6 +96,7 @@ impl Start {
                 .count(),
             added: edges.iter().filter(|edge| !is_kept(edge)).count(),
             edges,
+            given: kept,
         })
     }
 }

@@ -4,10 +4,12 @@
 
 pub(crate) mod items;
 mod probing;
+mod routes;
 mod series;
 
 pub use crate::units::{Ends, PieceId};
 pub use probing::{Deduction, Edit, Probe, Probing};
+pub use routes::{RouteCut, RouteNode, RouteRecord};
 
 use crate::{Cost, Receipts, Vertex};
 use serde::{Deserialize, Serialize};
@@ -30,6 +32,8 @@ pub enum Record {
         #[serde(with = "series")]
         moves: Vec<Move>,
     },
+    /// For a file with a longest route. They follow a claim with no tree, and the plan comes first.
+    Routes(RouteRecord),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

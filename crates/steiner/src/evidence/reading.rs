@@ -54,7 +54,7 @@ impl Reading {
         self.instance.get().map_or(Ok(()), |_| self.instance().map(drop))
     }
 
-    pub(super) fn instance(&self) -> Result<Arc<proof::Instance>, Failure> {
+    pub fn instance(&self) -> Result<Arc<proof::Instance>, Failure> {
         let parse = || {
             let text =
                 lock(&self.file).take().ok_or_else(|| Failure("reading the file has panicked".into()))?;

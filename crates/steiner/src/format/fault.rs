@@ -23,6 +23,8 @@ pub enum Fault {
     Repeated(&'static str),
     #[error("{declared} {what} were declared, but {found} are listed")]
     WrongCount { what: &'static str, declared: u64, found: u64 },
+    #[error("the Routes section lists {lengths} lengths, but there are {edges} edges")]
+    WrongLengths { edges: usize, lengths: usize },
     #[error("too many {what}: the limit is {limit}")]
     TooLarge { what: &'static str, limit: u64 },
     #[error("vertex {vertex} is out of range: the vertices are 1 to {vertices}")]

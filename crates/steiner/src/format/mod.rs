@@ -9,6 +9,7 @@ mod model;
 mod numbering;
 mod penalties;
 mod plain_line;
+mod routes;
 mod sites;
 pub mod start;
 mod stp;
@@ -22,6 +23,7 @@ pub use decimal::{Amount, Scale};
 pub use fault::{Fault, ParseError};
 pub use model::{LazyModel, Model};
 pub use numbering::Numbering;
+pub use routes::Routes;
 pub use sites::{Prize, Sites};
 pub use stp::{parse, parse_lazily};
 pub use tolls::Tolls;
@@ -38,6 +40,8 @@ pub struct File {
     pub name: Option<String>,
     pub graph: Arc<Graph>,
     pub sites: Arc<Sites>,
+    /// The model knows nothing of them.
+    pub routes: Option<Routes>,
     pub model: LazyModel,
     pub numbering: Numbering,
     pub costs: Costs,

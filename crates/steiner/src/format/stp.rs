@@ -4,6 +4,7 @@ use super::costs::{Costs, Counted, StatedEdge, StatedGraph, StatedPrize};
 use super::decimal::Decimal;
 use super::line::{Line, unexpected};
 use super::plain_line::PlainLine;
+use super::routes::RoutesSection;
 use super::{Fault, File, MAX_EDGES, MAX_VERTICES, Numbering, ParseError, Rounding};
 use crate::graph::Vertex;
 
@@ -36,6 +37,7 @@ enum Section {
     Graph,
     Terminals,
     Groups,
+    Routes,
     Coordinates,
     /// Says nothing about the optimum.
     Skipped,
@@ -65,6 +67,7 @@ struct Parser<'a> {
     prizes: Vec<Located<(u64, Decimal<'a>)>>,
     group_count: Option<u64>,
     groups: Vec<Located<u64>>,
+    routes: Option<RoutesSection>,
     coordinates: Vec<Located<(u64, [f64; 2])>>,
 }
 
@@ -190,6 +193,7 @@ impl<'a> Parser<'a> {
             Some(Section::Graph) => self.read_graph(keyword, line),
             Some(Section::Terminals) => self.read_terminal(keyword, line),
             Some(Section::Groups) => self.read_group(keyword, line),
+            Some(Section::Routes) => self.routes.get_or_insert_default().read(self.line, keyword, line),
             Some(Section::Coordinates) => self.read_coordinates(keyword, line),
             Some(Section::Skipped) => Ok(()),
         }
@@ -204,6 +208,10 @@ impl<'a> Parser<'a> {
             b"graph" => Section::Graph,
             b"terminals" => Section::Terminals,
             b"groups" => Section::Groups,
+            b"routes" if self.routes.replace(RoutesSection::opening_at(self.line)).is_some() => {
+                return Err(Fault::Repeated("the Routes section"));
+            }
+            b"routes" => Section::Routes,
             b"coordinates" => Section::Coordinates,
             b"tree" | b"treedecomposition" | b"drawing" | b"presolve" | b"solutions" => Section::Skipped,
             // A section that we do not know might change the problem.
@@ -361,9 +369,23 @@ impl<'a> Parser<'a> {
         let mut stated =
             StatedGraph { vertices: vertices as usize, edges: self.edges, terminals, roots, prizes, groups };
         let numbering = Numbering::of(&mut stated);
+        let (size, has_root) = ((vertices, stated.edges.len()), !stated.roots.is_empty());
+        let routes = self.routes.map(|section| section.finish(size, has_root, &numbering)).transpose()?;
         let (Counted { graph, sites, model }, costs) = count(&stated)?;
         let (name, doubts) = (self.name, self.doubts);
-        Ok(File { name, graph, sites, model, numbering, costs, doubts, cut, coordinates, has_new_lines })
+        Ok(File {
+            name,
+            graph,
+            sites,
+            routes,
+            model,
+            numbering,
+            costs,
+            doubts,
+            cut,
+            coordinates,
+            has_new_lines,
+        })
     }
 
     fn roots(&self, vertices: u64, groups: &[Vertex]) -> Result<Vec<Vertex>, ParseError> {

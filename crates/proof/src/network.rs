@@ -1,0 +1,172 @@
+//! A file with a longest route, edge for edge, and what a plan of it costs.
+
+use crate::rejection::{ensure, rejection};
+use crate::sites::Sites;
+use crate::units::Ends;
+use crate::{Checked, Cost, MAX_COST, Vertex};
+use receipt::{Place, hash};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+/// Beyond every route, and far from overflow.
+pub(crate) const FAR: u64 = 1 << 62;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Edge {
+    pub ends: Ends,
+    pub cost: Cost,
+    pub length: u32,
+}
+
+pub(crate) struct Limits {
+    pub usual: u32,
+    pub own: BTreeMap<Vertex, u32>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Point {
+    pub is_root: bool,
+    is_group: bool,
+    /// `FAR - 1` unless it is a site.
+    pub limit: u64,
+    /// The cost of leaving it out, if that is allowed.
+    pub absence: Option<Cost>,
+    /// No plan has a shorter route to it.
+    pub shortest: u64,
+}
+
+pub struct Network {
+    pub(crate) edges: Vec<Edge>,
+    pub(crate) points: Vec<Point>,
+    /// For each vertex, where the arcs into it begin.
+    first: Vec<u32>,
+    arcs: Vec<u32>,
+    pub(crate) fingerprint: u64,
+}
+
+impl Network {
+    pub(crate) fn new(edges: Vec<Edge>, sites: &Sites, limits: &Limits) -> Checked<Self> {
+        ensure!(!sites.roots.is_empty(), "routes have no root to be measured from");
+        let junction =
+            Point { is_root: false, is_group: false, limit: FAR - 1, absence: Some(0), shortest: FAR };
+        let mut points = vec![junction; sites.vertex_count];
+        let prized = sites.prizes.iter().map(|(&site, &prize)| (site, Some(prize)));
+        for (site, absence) in prized.chain(sites.required.iter().map(|&site| (site, None))) {
+            let limit = limits.own.get(&site).copied().unwrap_or(limits.usual).into();
+            points[site as usize] = Point { limit, absence, ..junction };
+        }
+        sites.groups.iter().for_each(|&group| points[group as usize].is_group = true);
+        sites.roots.iter().for_each(|&root| points[root as usize].is_root = true);
+
+        let of_edges = edges.iter().flat_map(|&Edge { ends: [a, b], cost, length }| {
+            [u64::from(a) << 32 | u64::from(b), cost, length.into()]
+        });
+        let of_points = points.iter().flat_map(|point| {
+            [
+                point.limit,
+                point.absence.unwrap_or(u64::MAX),
+                u64::from(point.is_root) << 1 | u64::from(point.is_group),
+            ]
+        });
+        let fingerprint = of_edges.chain(of_points).fold(edges.len() as u64, hash);
+        let arcs = Vec::from_iter(0..2 * edges.len() as u32);
+        let mut network = Self { edges, points, first: Vec::new(), arcs, fingerprint };
+        let mut arcs = std::mem::take(&mut network.arcs);
+        arcs.sort_by_key(|&arc| network.head(arc));
+        let begin = |vertex| arcs.partition_point(|&arc| network.head(arc) < vertex) as u32;
+        network.first = (0..=sites.vertex_count as Vertex).map(begin).collect();
+        network.arcs = arcs;
+        for (vertex, shortest) in network.distances(|_| true).into_iter().enumerate() {
+            network.points[vertex].shortest = shortest;
+        }
+        Ok(network)
+    }
+
+    pub(crate) fn tail(&self, arc: u32) -> Vertex {
+        self.edges[arc as usize / 2].ends[arc as usize % 2]
+    }
+
+    pub(crate) fn head(&self, arc: u32) -> Vertex {
+        self.tail(arc ^ 1)
+    }
+
+    pub(crate) fn length(&self, arc: u32) -> u64 {
+        self.edges[arc as usize / 2].length.into()
+    }
+
+    pub(crate) fn point(&self, vertex: Vertex) -> &Point {
+        &self.points[vertex as usize]
+    }
+
+    fn all_into(&self, vertex: Vertex) -> impl Iterator<Item = u32> {
+        self.arcs[self.first[vertex as usize] as usize..self.first[vertex as usize + 1] as usize]
+            .iter()
+            .copied()
+    }
+
+    /// Those that a plan can enter it by.
+    pub(crate) fn arcs_into(&self, vertex: Vertex) -> impl Iterator<Item = u32> {
+        let own = self.point(vertex);
+        self.all_into(vertex).filter(move |&arc| {
+            let tail = self.point(self.tail(arc));
+            let is_proper = self.tail(arc) != vertex && !own.is_root && !tail.is_group;
+            is_proper && tail.shortest + self.length(arc) <= own.limit
+        })
+    }
+
+    /// From the roots, along these edges, through no group and no site that is over its limit. `FAR` for such a site.
+    fn distances(&self, has_edge: impl Fn(usize) -> bool) -> Vec<u64> {
+        let mut distances =
+            Vec::from_iter(self.points.iter().map(|point| if point.is_root { 0 } else { FAR }));
+        let roots = (0..).zip(&self.points).filter(|(_, point)| point.is_root);
+        let mut heap = BinaryHeap::from_iter(roots.map(|(root, _)| Reverse((0, root))));
+        while let Some(Reverse((distance, vertex))) = heap.pop() {
+            if distance > distances[vertex as usize] || self.point(vertex).is_group {
+                continue;
+            }
+            for arc in self.all_into(vertex).filter(|&arc| has_edge(arc as usize / 2)) {
+                let (next, further) = (self.tail(arc), distance + self.length(arc));
+                if further < distances[next as usize] && further <= self.point(next).limit {
+                    distances[next as usize] = further;
+                    heap.push(Reverse((further, next)));
+                }
+            }
+        }
+        distances
+    }
+
+    /// The shortest routes are a plan, if any is.
+    pub fn is_feasible(&self) -> bool {
+        self.points.iter().all(|point| point.absence.is_some() || point.shortest < FAR)
+    }
+
+    /// A vertex of these edges that they do not reach within its limit. Of several it is the first along the way.
+    pub(crate) fn late_vertex(&self, plan: &[u32]) -> Option<Vertex> {
+        let mut has_edge = vec![false; self.edges.len()];
+        plan.iter().for_each(|&edge| has_edge[edge as usize] = true);
+        let distances = self.distances(|edge| has_edge[edge]);
+        let is_late = |vertex: Vertex| distances[vertex as usize] == FAR;
+        let arcs =
+            plan.iter().flat_map(|edge| [2 * edge, 2 * edge + 1]).filter(|&arc| is_late(self.head(arc)));
+        arcs.min_by_key(|&arc| is_late(self.tail(arc))).map(|arc| self.head(arc))
+    }
+
+    /// What edges cost with the prizes that they forgo, if they keep the rule. They then hold a plan that costs no more.
+    pub fn cost_of(&self, plan: &[u32]) -> Checked<Cost> {
+        ensure!(plan.iter().all(|&edge| (edge as usize) < self.edges.len()), "the file has no such edge");
+        ensure!(self.late_vertex(plan).is_none(), "a site is not within its limit of a root");
+        let mut is_served = Vec::from_iter(self.points.iter().map(|point| point.is_root));
+        let edges = || plan.iter().map(|&edge| self.edges[edge as usize]);
+        edges().flat_map(|edge| edge.ends).for_each(|end| is_served[end as usize] = true);
+        let left_out = self.points.iter().zip(is_served).filter(|(_, is_served)| !is_served);
+        let mut costs = left_out.map(|(point, _)| point.absence).chain(edges().map(|edge| Some(edge.cost)));
+        let total = costs.try_fold(0, |sum, cost| Some(MAX_COST.min(sum + cost?)));
+        let total = total.ok_or_else(|| rejection!("a site that must be served is left out"))?;
+        ensure!(total < MAX_COST, "the plan costs too much");
+        Ok(total)
+    }
+
+    pub fn root(&self) -> Place {
+        Place::root(self.fingerprint)
+    }
+}

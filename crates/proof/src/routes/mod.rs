@@ -1,0 +1,9 @@
+//! The rules for a longest route. "A longest route" in `docs/reference/certificate.md` has their arguments.
+//!
+//! Nothing is reduced. A node is bounded by prices on the file's own arcs, and each cut is checked by shortest paths.
+
+mod bound;
+mod cut;
+
+pub use crate::network::Network;
+pub use cut::PassedCut;
