@@ -18,8 +18,9 @@ nodes=$(scontrol show hostnames "$SLURM_JOB_NODELIST")
 neighbours=$(sed -n '1,3s/$/:7400/p' <<< "$nodes" | paste -sd,)
 export GRIDWISE_JOIN=$neighbours${4:+,$4}
 
-# A running peer locks its own.
-is_free() { flock --nonblock --conflict-exit-code 99 "$1" true || [ $? -ne 99 ]; }
+# A running peer locks its directory and a file in it. Other nodes see only the file's lock, and NFS wants it open for writing.
+is_unlocked() { flock --nonblock --conflict-exit-code 99 "$@" || [ $? -ne 99 ]; }
+is_free() { is_unlocked "$1" true && { [ ! -w "$1/.lock" ] || is_unlocked 9 9>> "$1/.lock"; }; }
 # Another site's name may begin with this one's.
 is_of_site() { [ -e "$1/site-$GRIDWISE_SITE" ] || ! compgen -G "$1/site-*" > /dev/null; }
 last_used_first() { ls -dt "$DATA_ROOT/$GRIDWISE_SITE"-* 2> /dev/null; }
@@ -90,7 +91,7 @@ supervise() {
         [ -n "$is_over" ] || sleep 1
     done
 }
-export -f supervise this_or_another is_free is_stale is_of_site job_file last_used_first
+export -f supervise this_or_another is_unlocked is_free is_stale is_of_site job_file last_used_first
 
 # A dead node must not end the step.
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none bash -c supervise

@@ -2,6 +2,10 @@
 //!
 //! Whatever fails, and whenever the power goes, the name holds the whole old file or the whole new one.
 
+mod lock;
+
+pub use lock::{FolderLock, LOCK_FILE};
+
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};

@@ -97,3 +97,14 @@ fn a_node_stops_waiting_for_a_lock_that_has_passed_to_another_job() {
     assert_eq!(allocate_with("SLURM_JOB_ID=7", &desk, "a", "n1"), ["a-n1"]);
     assert_eq!(allocate_with(PASSES_ON, &desk, "a", "n2"), ["a-n2"]);
 }
+
+#[test]
+fn a_directory_is_in_use_if_only_its_file_is_locked_as_on_another_node() {
+    let desk = Desk::new();
+    assert_eq!(allocate(&desk, "a", "n1"), ["a-n1"]);
+    let in_use = File::create(desk.path("our data/a-n1").join(durable::LOCK_FILE)).unwrap();
+    in_use.lock().unwrap();
+    assert_eq!(allocate(&desk, "a", "n2"), ["a-n2"]);
+    drop(in_use);
+    assert_eq!(allocate(&desk, "a", "n3,n2"), ["a-n1", "a-n2"]);
+}

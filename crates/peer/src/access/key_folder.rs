@@ -3,7 +3,8 @@
 //! A change is written into a folder of its own, which one rename makes binding. Whoever opens the keys next finishes it.
 
 use anyhow::{Context, Result};
-use std::fs::{self, File};
+use durable::FolderLock;
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -13,7 +14,7 @@ const BINDING: &str = ".change";
 /// No other process uses the folder while this lives.
 pub struct KeyFolder {
     path: PathBuf,
-    _lock: File,
+    _lock: FolderLock,
     /// Opening it finished an earlier command's change.
     pub was_interrupted: bool,
 }
@@ -21,8 +22,7 @@ pub struct KeyFolder {
 impl KeyFolder {
     pub fn open(path: &Path) -> Result<Self> {
         let open = || -> io::Result<_> {
-            let lock = File::open(path)?;
-            lock.lock()?;
+            let lock = FolderLock::wait_for(path)?;
             let was_interrupted = path.join(BINDING).try_exists()?;
             let folder = Self { path: path.into(), _lock: lock, was_interrupted };
             if was_interrupted {

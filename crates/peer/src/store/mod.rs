@@ -20,14 +20,14 @@ use crate::access::Stored;
 use crate::reading::{self, read_at_start};
 use anyhow::{Context, Result, bail};
 use baton::Baton;
+use durable::FolderLock;
 use earlier::OWNER;
 use origin::{Origins, Times};
 use protocol::{Bytes, DISK_FORMAT, Key, ONLY_SPARE_ROOM, check_format};
-use rustix::fs::{FlockOperation, flock};
 use spare_room::SpareRoom;
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::io::ErrorKind::{AlreadyExists, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+use std::io::ErrorKind::{AlreadyExists, QuotaExceeded, ReadOnlyFilesystem, StorageFull, WouldBlock};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -56,8 +56,8 @@ const SHORT_RECORD: usize = 400;
 
 pub struct Store {
     path: PathBuf,
-    /// Locked for as long as the store is open.
     directory: File,
+    _lock: FolderLock,
     spare_room: SpareRoom,
     set_aside: Vec<PathBuf>,
     witnesses: Arc<Witnesses>,
@@ -79,13 +79,14 @@ impl Store {
     ) -> Result<(Self, Vec<(Key, Bytes)>)> {
         durable::create_folder(path, 0o700)?;
         let directory = File::open(path)?;
-        lock(&directory)?;
+        let _lock = lock(path)?;
         let spare_room = SpareRoom::open(path);
         let witnesses = Arc::new(Witnesses::new(path, Origins::within(&directory.metadata()?, times)));
         let (set_aside, has_whole_revocations) = Default::default();
         let mut store = Self {
             path: path.to_owned(),
             directory,
+            _lock,
             spare_room,
             set_aside,
             witnesses,
@@ -318,14 +319,14 @@ fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), StorageFull | QuotaExceeded)
 }
 
-fn lock(directory: &File) -> Result<()> {
+fn lock(directory: &Path) -> Result<FolderLock> {
     let started = Instant::now();
     loop {
-        match flock(directory, FlockOperation::NonBlockingLockExclusive) {
-            Err(rustix::io::Errno::WOULDBLOCK) if started.elapsed() < LOCK_PATIENCE => {
+        match FolderLock::try_for(directory) {
+            Err(error) if error.kind() == WouldBlock && started.elapsed() < LOCK_PATIENCE => {
                 std::thread::sleep(LOCK_PATIENCE / 100);
             }
-            Err(rustix::io::Errno::WOULDBLOCK) => {
+            Err(error) if error.kind() == WouldBlock => {
                 // The last process may still be dying, so this is no wrong setting.
                 bail!(io::Error::new(io::ErrorKind::ResourceBusy, "another peer is using it"))
             }
