@@ -2,7 +2,7 @@
 
 use rustix::process::{Resource, getrlimit};
 use search::WORKER_STACK_BYTES;
-use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, RefreshKind, System};
+use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
 pub const MIB: u64 = 1 << 20;
 pub const LEAST_BUDGET: u64 = 64 * MIB;
@@ -64,15 +64,8 @@ pub(crate) fn of_process() -> Option<u64> {
 /// The less of the machine's and the cgroup's.
 pub(crate) fn of_system() -> Option<u64> {
     let machine = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
-    let of_system = System::new_with_specifics(machine).ok().into_iter().flat_map(|mut system| {
-        let cgroup = sysinfo::get_current_pid().ok().and_then(|me| {
-            let only_me = ProcessesToUpdate::Some(&[me]);
-            let _ = system.refresh_processes_specifics(only_me, false, ProcessRefreshKind::nothing());
-            system.process(me)?.cgroup_limits()
-        });
-        [Some(system.total_memory()).filter(|&bytes| bytes > 0), cgroup.map(|limits| limits.total_memory)]
-    });
-    of_system.flatten().min()
+    let of_machine = System::new_with_specifics(machine).ok().map(|system| system.total_memory());
+    of_machine.filter(|&bytes| bytes > 0).into_iter().chain(crate::cgroup::memory_limit()).min()
 }
 
 #[test]

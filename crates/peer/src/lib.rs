@@ -12,6 +12,7 @@ mod autopsy;
 mod background;
 mod budget;
 mod callers;
+mod cgroup;
 mod child;
 mod chronicle;
 mod clock;
