@@ -169,7 +169,10 @@ impl Polling {
         self.sent_value.extend(lacking.iter().map(|&peer| (peer, (tree, out.now()))));
         for (to, verdict) in [(lacking, Some(poll.value().clone())), (others, None)] {
             let file = file.map(|bytes| bytes.to_vec().into());
-            out.send_to_all(&to, Body::Keep(Box::new(Keep { verdict, file, ..self.keep(job, keepers) })));
+            out.send_to_all(
+                &to,
+                Body::Keep(Box::new(Keep { verdict, file, ..self.keep(job, keepers, out) })),
+            );
         }
     }
 
@@ -180,13 +183,13 @@ impl Polling {
             && let Some((holder, mark)) = self.poll.awaited().choose(&mut out.rng)
         {
             self.fetching = Some((mark, self.asking.next_turn(self.least_gap, out)));
-            let mut keep = self.keep(job, keepers);
+            let mut keep = self.keep(job, keepers, out);
             keep.call.is_brief = false;
             out.send(holder, Body::Keep(Box::new(keep)));
         }
     }
 
-    fn keep(&self, job: &Job, keepers: &Keepers) -> Keep {
+    fn keep(&self, job: &Job, keepers: &Keepers, out: &Outbox) -> Keep {
         Keep {
             call: keepers.call(self.poll.round()),
             spec: job.spec.clone(),
@@ -197,6 +200,7 @@ impl Polling {
             counts_files: self.counts_files,
             read: self.poll.is_reading(),
             verdict: None,
+            elapsed: job.elapsed(out),
         }
     }
 }

@@ -74,6 +74,7 @@ impl Register {
     }
 
     pub fn on_keep(&mut self, from: PeerId, keep: &Keep, job: &mut Job, keepers: &Keepers, out: &mut Outbox) {
+        job.was_submitted_ago(keep.elapsed, out);
         if let Some(verdict) = &keep.verdict {
             job.merge(verdict, out);
         }
@@ -90,6 +91,7 @@ impl Register {
 
     /// The job's verdict must already cover the vote's.
     pub fn on_vote(&mut self, from: PeerId, vote: &Vote, job: &mut Job, out: &Outbox) {
+        job.was_submitted_ago(vote.elapsed, out);
         self.polling.iter_mut().for_each(|polling| polling.on_vote(from, vote, job, out));
     }
 

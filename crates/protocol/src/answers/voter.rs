@@ -113,6 +113,7 @@ fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox
         },
         acknowledged: job.acknowledged.greatest().filter(|_| asker.counts_files),
         was_stored_twice: job.was_stored_twice(),
+        elapsed: job.elapsed(out),
     };
     out.send(to, Body::Vote(Box::new(vote)));
 }

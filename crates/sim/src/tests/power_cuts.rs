@@ -1,6 +1,7 @@
 //! Every promise holds though the power goes, or the disks fail, after any one operation of a job's life.
 
 use super::memory::Nobody;
+use super::stage::{Stage, job};
 use super::steady;
 use crate::clients::Intent;
 use crate::dice::Dice;
@@ -9,7 +10,7 @@ use crate::run::Run;
 use crate::setup::{Setup, options};
 use crate::workload::Subject;
 use crate::world::Damage;
-use protocol::Site;
+use protocol::{Reply, Request, Site};
 use search::synthetic::Synthetic;
 use std::time::Duration;
 
@@ -53,4 +54,25 @@ fn a_blackout_after_any_operation_breaks_no_promise() {
 #[test]
 fn nor_do_disks_that_fail_from_any_operation_on() {
     after_each_operation(Harm::FailingDisk(100));
+}
+
+#[test]
+fn a_peer_that_has_restarted_shows_no_smaller_age() {
+    let mut fleet = Stage::new(3, 3, Duration::from_millis(100), vec![job(1 << 30, 0)]);
+    let job = fleet.submit(0, 0..1)[0];
+    let age = |fleet: &mut Stage, machine| loop {
+        let request = Request::Status { job, seen: None };
+        if let Reply::Job(view) = fleet.ask(machine, request) {
+            break view.elapsed;
+        }
+    };
+    for machine in 0..9 {
+        fleet.wait(13.0);
+        fleet.world.crash(machine, Damage::None);
+        fleet.wait(1.0);
+        let before = age(&mut fleet, (machine + 1) % 9);
+        fleet.world.boot(machine);
+        let after = age(&mut fleet, machine);
+        assert!(after >= before, "{after:?} at {machine}, after {before:?}");
+    }
 }

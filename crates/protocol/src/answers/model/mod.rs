@@ -298,6 +298,7 @@ impl Fleet {
             acknowledged: None,
             was_stored_twice: false,
             ahead: None,
+            elapsed: Default::default(),
             stored: Some(held.mark()),
             verdict: Some(held).filter(|held| !poll.value().mark().covers(held.mark())),
         };

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// What every question to the keepers begins with.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub struct Keep {
     /// Whether it also wants any verdict that the mark does not cover.
     pub read: bool,
     pub verdict: Option<Verdict>,
+    /// The job's age. A poll reads and writes it too, so that a peer that has restarted shows no smaller one.
+    pub elapsed: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +75,8 @@ pub struct Vote {
     pub was_stored_twice: bool,
     /// In place of a long `verdict`. The vote counts once the asker has come as far.
     pub ahead: Option<Mark>,
+    /// As in a [`Keep`].
+    pub elapsed: Duration,
 }
 
 /// What a voter has of the job's file, beside its stored verdict.
