@@ -11,6 +11,7 @@ mod commands;
 mod copies;
 mod exit;
 mod flags;
+mod formats;
 mod input;
 mod keys;
 mod layers;

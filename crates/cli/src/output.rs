@@ -1,6 +1,6 @@
 //! Files that a command writes.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use durable::{Draft, folder_of};
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -8,7 +8,9 @@ use std::io::{self, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
-/// Refuses, before any work is done, outputs that cannot be written or that would destroy an input or each other.
+const BUFFER_BYTES: usize = 1 << 18;
+
+/// Refuses, before any work is done, outputs that cannot be written or that would destroy an input, each other or the user's own data.
 pub fn ensure_usable<'a>(outputs: impl IntoIterator<Item = &'a PathBuf>, inputs: &[&PathBuf]) -> Result<()> {
     let mut places = HashSet::new();
     for output in outputs {
@@ -19,10 +21,21 @@ pub fn ensure_usable<'a>(outputs: impl IntoIterator<Item = &'a PathBuf>, inputs:
         let is_input =
             file_id(output).is_some_and(|id| inputs.iter().any(|input| file_id(input) == Some(id)));
         ensure!(!is_input, "{} is an input, and would be overwritten", output.display());
-        ensure_closed(output)?;
+        ensure_replaceable(output)?;
         ensure!(places.insert((folder, output.file_name())), "{} is named for two outputs", output.display());
     }
     Ok(())
+}
+
+fn ensure_replaceable(path: &Path) -> Result<()> {
+    ensure_closed(path)?;
+    match (!is_stream(path)).then(|| maps::gis::write::what_else_is_in(path)).flatten() {
+        Some(what) => bail!(
+            "{} holds {what}, which would be lost. Give another name, or delete it first",
+            path.display()
+        ),
+        None => Ok(()),
+    }
 }
 
 /// SQLite lays a log that it finds beside a GeoPackage over it, whichever file of that name the log was made for.
@@ -45,10 +58,28 @@ pub fn ensure_closed(path: &Path) -> Result<()> {
 
 pub fn write(path: &Path, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
     let output = Output::create(path)?;
-    let mut out = BufWriter::new(output.file());
-    fill(&mut out).and_then(|()| out.flush()).with_context(|| path.display().to_string())?;
-    drop(out);
+    buffered(output.file(), |out| fill(out)).with_context(|| path.display().to_string())?;
     output.finish()
+}
+
+/// For a format whose head is written last. A pipe gets it once it is whole.
+pub fn write_seeking(path: &Path, fill: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>) -> Result<()> {
+    let output = Output::create(path)?;
+    let written = match &output.way {
+        Way::Stream(stream) => tempfile::tempfile().and_then(|mut spool| {
+            buffered(&spool, fill)?;
+            spool.rewind()?;
+            io::copy(&mut spool, &mut &*stream).map(drop)
+        }),
+        _ => buffered(output.file(), fill),
+    };
+    written.with_context(|| path.display().to_string())?;
+    output.finish()
+}
+
+fn buffered(file: &File, fill: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>) -> io::Result<()> {
+    let mut out = BufWriter::with_capacity(BUFFER_BYTES, file);
+    fill(&mut out).and_then(|()| out.flush())
 }
 
 /// A file in the making. The old one of its name stays until this one is whole and synced.
@@ -78,7 +109,8 @@ impl Output {
     }
 
     pub fn finish(mut self) -> Result<()> {
-        ensure_closed(&self.path)?;
+        // A solve may have taken hours.
+        ensure_replaceable(&self.path)?;
         let outcome = match &mut self.way {
             Way::Replace(draft) => match draft.commit() {
                 // It is mounted by itself, as in a container, or is another user's in a shared folder.

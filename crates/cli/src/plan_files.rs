@@ -1,6 +1,7 @@
 //! A plan as files for QGIS and for spreadsheets.
 
 use crate::exit::Exit;
+use crate::formats;
 use crate::{output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::Answer;
@@ -19,23 +20,23 @@ const NO_ROOM: &str = "the memory ran out while the plan was drawn, so its bill 
 #[derive(Clone, clap::Args)]
 pub struct PlanFiles {
     /// Write the plan as a GeoPackage, with the layers cables, sites, report, bill and about
-    #[arg(long, value_name = "OUT")]
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOPACKAGE))]
     gpkg: Option<PathBuf>,
 
     /// Write the plan as one GeoJSON file: a line a cable, and a named point a site
-    #[arg(long, value_name = "OUT")]
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOJSON))]
     geojson: Option<PathBuf>,
 
     /// Write cables.geojson, sites.geojson, report.geojson and bill.csv into this folder
     #[arg(long, value_name = "DIR", value_parser = PathBufValueParser::new().map(Layers::in_folder))]
     layers: Option<Layers>,
 
-    /// Write the plan as CSV: one row a cable
-    #[arg(long, value_name = "OUT")]
+    /// Write the plan as .csv or .xlsx: one row a cable
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::SHEET))]
     csv: Option<PathBuf>,
 
-    /// Write the bill of materials as CSV: metres, rate and cost by tariff and by exchange, the cost of a site served, and the revenue won and forgone
-    #[arg(long, visible_alias = "bom", value_name = "OUT")]
+    /// Write the bill of materials as .csv or .xlsx: metres, rate and cost by tariff and by exchange, the cost of a site served, and the revenue won and forgone
+    #[arg(long, visible_alias = "bom", value_name = "OUT", value_parser = formats::named(formats::SHEET))]
     bill: Option<PathBuf>,
 
     /// Cut the plan into phases with these budgets, each of which builds on the last. The last budget repeats
@@ -186,10 +187,12 @@ impl PlanFiles {
     }
 
     pub fn write(&self, plan: &Plan) -> Result<()> {
-        self.gpkg.iter().try_for_each(|path| output::write(path, |out| plan.write_geopackage(out)))?;
+        self.gpkg
+            .iter()
+            .try_for_each(|path| output::write_seeking(path, |out| plan.write_geopackage(out)))?;
         self.geojson.iter().try_for_each(|path| output::write(path, |out| plan.write_geojson(out)))?;
-        self.csv.iter().try_for_each(|path| output::write(path, |out| plan.write_csv(out)))?;
-        let write_bill = |path: &PathBuf| output::write(path, |out| write::csv(&plan.bill.layer(), out));
+        self.csv.iter().try_for_each(|path| formats::write_sheet(path, &plan.sheet()))?;
+        let write_bill = |path: &PathBuf| formats::write_sheet(path, &plan.bill.layer());
         self.bill.iter().try_for_each(write_bill)?;
         let Some(Layers { files: [cables, sites, report, bill], .. }) = &self.layers else { return Ok(()) };
         write_bill(bill)?;

@@ -1,6 +1,7 @@
 //! Work on all threads, for a reader that needs it in order.
 
 use rayon::prelude::*;
+use std::ops::Range;
 
 const ITEMS_AHEAD_PER_THREAD: usize = 1024;
 const ITEMS_PER_CHUNK: usize = 1024;
@@ -30,8 +31,18 @@ pub fn in_chunks<'a, I: Sync, T: Send>(
     items: &'a [I],
     work: impl Fn(&'a [I]) -> T + Sync,
 ) -> impl Iterator<Item = T> {
-    let batches = items.chunks(ITEMS_PER_CHUNK * ahead(CHUNKS_AHEAD_PER_THREAD));
-    batches.flat_map(move |batch| Vec::from_par_iter(batch.par_chunks(ITEMS_PER_CHUNK).map(&work)))
+    in_ranges(items.len(), move |range| work(&items[range]))
+}
+
+/// The same, for items that go by their numbers. The ranges do not depend on the threads.
+pub fn in_ranges<T: Send>(count: usize, work: impl Fn(Range<usize>) -> T + Sync) -> impl Iterator<Item = T> {
+    let (chunks, step) = (count.div_ceil(ITEMS_PER_CHUNK), ahead(CHUNKS_AHEAD_PER_THREAD));
+    let of_chunk =
+        move |chunk: usize| work(chunk * ITEMS_PER_CHUNK..count.min((chunk + 1) * ITEMS_PER_CHUNK));
+    let batch = move |first: usize| {
+        Vec::from_par_iter((first..chunks.min(first + step)).into_par_iter().map(&of_chunk))
+    };
+    (0..chunks).step_by(step).flat_map(batch)
 }
 
 /// Freeing millions of small blocks takes a good part of a second, and nobody need wait for it.

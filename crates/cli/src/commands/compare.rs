@@ -1,10 +1,10 @@
 use crate::exit::Exit;
+use crate::formats;
 use crate::layers::Opened;
 use crate::{input, output, show};
 use anyhow::{Context, Result, ensure};
 use api::Edge;
 use maps::Budget;
-use maps::gis::write;
 use maps::plan::{Comparison, Difference, Figures};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
@@ -25,19 +25,19 @@ pub struct Args {
     plans: Vec<PathBuf>,
 
     /// Write the table of plans as CSV
-    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"])]
+    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"], value_parser = formats::named(formats::SHEET))]
     csv: Option<PathBuf>,
 
     /// Plot their spend against the sites that they serve, as SVG
-    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"])]
+    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"], value_parser = formats::named(formats::PLOT))]
     plot: Option<PathBuf>,
 
     /// Write a map whose features each have a `change`: added, dropped or kept
-    #[arg(long, value_name = "OUT")]
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOJSON))]
     geojson: Option<PathBuf>,
 
     /// The same as a GeoPackage, with the table
-    #[arg(long, value_name = "OUT")]
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOPACKAGE))]
     gpkg: Option<PathBuf>,
 
     /// Print the table as JSON
@@ -63,7 +63,9 @@ pub fn run(args: Args) -> Result<Exit> {
     };
     let comparison = Comparison::new(&a, &b, &Budget::unlimited())?;
     args.geojson.iter().try_for_each(|path| output::write(path, |out| comparison.write_geojson(out)))?;
-    args.gpkg.iter().try_for_each(|path| output::write(path, |out| comparison.write_geopackage(out)))?;
+    args.gpkg
+        .iter()
+        .try_for_each(|path| output::write_seeking(path, |out| comparison.write_geopackage(out)))?;
     show_changes(&comparison, args.json)?;
     maps::drop_aside((a, b, comparison));
     Ok(Exit::Done)
@@ -78,7 +80,7 @@ fn tabulate(files: &[Opened], args: &Args) -> Result<()> {
         );
     }
     let table = Figures::table(&plans);
-    args.csv.iter().try_for_each(|path| output::write(path, |out| write::csv(&table, out)))?;
+    args.csv.iter().try_for_each(|path| formats::write_sheet(path, &table))?;
     args.plot
         .iter()
         .try_for_each(|path| output::write(path, |out| out.write_all(Figures::plot(&plans)?.as_bytes())))?;

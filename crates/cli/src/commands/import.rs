@@ -1,4 +1,5 @@
 use crate::exit::Exit;
+use crate::formats;
 use crate::layers::{self, Opened};
 use crate::output;
 use anyhow::{Context, Result};
@@ -15,7 +16,7 @@ use std::path::PathBuf;
 #[command(group(clap::ArgGroup::new("network").args(["roads", "towns"]).required(true)))]
 pub struct Args {
     /// The instance file to write
-    #[arg(short, long, value_name = "FILE")]
+    #[arg(short, long, value_name = "FILE", value_parser = formats::named(formats::INSTANCE))]
     output: PathBuf,
 
     /// Cable that is already there, and free to use: a layer of lines, or an earlier plan. Between towns, also columns from,to.
@@ -80,6 +81,11 @@ struct Roads {
     #[arg(long, value_name = "FILE")]
     barriers: Option<PathBuf>,
 
+    /// A column of the sites, roads or existing cable that nothing reads, and that the instance and its plans are to have
+    /// anyway, or `all`. Whoever may fetch the job can see it. It may be given several times
+    #[arg(long, value_name = "COLUMN")]
+    keep: Vec<String>,
+
     /// Serve a site, at no cost, from any cable that comes this near
     #[arg(long, value_name = "METRES")]
     reach: Option<f64>,
@@ -101,7 +107,7 @@ struct Roads {
     transit: bool,
 
     /// Where to write what was skipped, joined or out of reach, as .geojson or .gpkg [default: beside the instance]
-    #[arg(long, value_name = "OUT")]
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::MAP))]
     report: Option<PathBuf>,
 }
 
@@ -147,12 +153,11 @@ pub fn run(args: Args) -> Result<Exit> {
     output::write(output, |out| out.write_all(imported.file.as_bytes()))?;
     eprintln!("{}: {}", output.display(), imported.remarks.join("\n"));
     if let Some(layer) = &imported.report {
-        output::write(&report, |out| {
-            match report.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gpkg")) {
-                true => write::geopackage(&[layer], true, out),
-                false => write::geojson(&Fields::default().with("name", layer.name), &[layer], out),
-            }
-        })?;
+        let head = Fields::default().with("name", layer.name);
+        match formats::is_geopackage(&report) {
+            true => output::write_seeking(&report, |out| write::geopackage(&[layer], true, out))?,
+            false => output::write(&report, |out| write::geojson(&head, &[layer], out))?,
+        }
         eprintln!("{}: {} findings, each with its place.", report.display(), layer.rows.len());
     }
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
@@ -198,6 +203,7 @@ impl Args {
             tariffs: dataset(&open(&self.roads.tariffs)?),
             barriers: dataset(&open(&self.roads.barriers)?),
             rules: Rules { reach, drops, longest_drop, snap, transit },
+            keep: self.roads.keep.clone(),
             towns: dataset(&open(&self.towns.towns)?),
             routes: dataset(&open(&self.towns.routes)?),
             junctions: self.towns.junctions,

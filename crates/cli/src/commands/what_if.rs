@@ -1,5 +1,6 @@
 use super::{compare, solve};
 use crate::exit::Exit;
+use crate::formats;
 use crate::input::{self, Input};
 use crate::layers::Opened;
 use crate::saves::Spent;
@@ -21,7 +22,7 @@ use std::path::{Path, PathBuf};
 #[group(skip)]
 pub struct Args {
     /// The variant's file
-    #[arg(short, long, value_name = "OUT")]
+    #[arg(short, long, value_name = "OUT", value_parser = formats::named(formats::INSTANCE))]
     output: PathBuf,
 
     /// Solve it too, and show the difference. The original is solved first, unless --start is its own answer or plan
@@ -29,7 +30,7 @@ pub struct Args {
     solve: bool,
 
     /// Solve it, and write both plans on one map, as .geojson or .gpkg
-    #[arg(long, value_name = "OUT")]
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::MAP))]
     changes: Option<PathBuf>,
 
     #[command(flatten)]
@@ -208,12 +209,10 @@ fn show_difference(
     let comparison = Comparison::new(old, &new, &Budget::unlimited())?;
     if let Some(path) = map {
         ensure!(atlas.is_geographic(), "--changes needs an instance that was imported, with its places");
-        output::write(path, |out| {
-            match path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gpkg")) {
-                true => comparison.write_geopackage(out),
-                false => comparison.write_geojson(out),
-            }
-        })?;
+        match formats::is_geopackage(path) {
+            true => output::write_seeking(path, |out| comparison.write_geopackage(out))?,
+            false => output::write(path, |out| comparison.write_geojson(out))?,
+        }
     }
     match answer.edges.is_some() && atlas.is_geographic() {
         true => compare::show_changes(&comparison, as_json),

@@ -270,3 +270,44 @@ fn a_peer_that_starts_on_a_full_disk_waits_for_room() {
         let _ = (peer.kill(), peer.wait());
     }
 }
+
+#[test]
+fn an_output_replaces_a_plan_but_no_data_of_the_users() {
+    let desk = furnished();
+    let all =
+        "solve q.stp --gpkg plan.gpkg --geojson plan.geojson --csv cables.csv --bill bill.xlsx --layers out";
+    desk.run(all).exits(0);
+    desk.run(all).exits(0);
+    // As a GIS stamps a layer that it adds or edits.
+    let mut edited = fs::read(desk.path("plan.gpkg")).unwrap();
+    let stamp = edited.windows(13).position(|own| own == b"2000-01-01T00").unwrap();
+    edited[stamp + 2] = b'3';
+    let layer = br#"{"type": "FeatureCollection", "features": [{"type": "Feature", "geometry": null}]}"#;
+    for (name, own, words) in [
+        ("plan.gpkg", &edited[..], "solve q.stp --gpkg plan.gpkg"),
+        ("project", &edited, "solve q.stp --certificate project"),
+        ("out/sites.geojson", layer, "solve q.stp --layers out"),
+        ("towns.csv", TOWNS.as_bytes(), "solve q.stp --csv towns.csv"),
+        ("routes.csv", ROUTES.as_bytes(), "solve q.stp --bill routes.csv"),
+        ("bill.xlsx", b"PK\x03\x04 of the finance department", "solve q.stp --bill bill.xlsx"),
+    ] {
+        desk.write(name, own);
+        desk.run(words).complains(2, "which would be lost");
+        assert_eq!(fs::read(desk.path(name)).unwrap(), own, "{words}");
+    }
+}
+
+#[test]
+fn an_output_is_what_its_name_says() {
+    let desk = furnished();
+    for words in ["--gpkg x.shp", "--geojson x.gpkg", "--csv x.XLS", "--bill q.stp"] {
+        desk.run(&format!("solve q.stp {words}")).complains(2, "that name would be false");
+    }
+    let cost = desk.run("solve q.stp --json --csv cables.xlsx").exits(0).answer()["cost"].clone();
+    desk.run("import --towns towns.csv --routes cables.xlsx -o again.stp").exits(0);
+    assert!(fs::read(desk.path("cables.xlsx")).unwrap().starts_with(b"PK"));
+    assert_eq!(desk.run("solve again.stp --json").exits(0).answer()["cost"], cost);
+    let piped = desk.command("solve q.stp --json --gpkg /dev/stdout").output().unwrap();
+    desk.run("solve q.stp --gpkg plan.gpkg").exits(0);
+    assert!(piped.stdout.starts_with(&fs::read(desk.path("plan.gpkg")).unwrap()));
+}

@@ -3,6 +3,7 @@
 mod customers;
 mod existing;
 mod inherited;
+mod kept;
 mod request;
 mod roads;
 mod towns;
@@ -21,8 +22,10 @@ use crate::{Budget, ImportError};
 impl Import<'_> {
     /// An option that does not apply is refused, and not ignored.
     pub fn run(&self, budget: &Budget) -> Result<Imported, ImportError> {
-        let is_for_roads =
-            self.tariffs.is_some() || self.barriers.is_some() || self.rules != Rules::default();
+        let is_for_roads = self.tariffs.is_some()
+            || self.barriers.is_some()
+            || !self.keep.is_empty()
+            || self.rules != Rules::default();
         let is_for_proposals = self.junctions || self.price_per_km.is_some();
         let files = [
             (Form::SITES, &self.sites),

@@ -24,6 +24,8 @@ pub struct Import<'a> {
     /// Rivers and railways, besides those of an extract of OpenStreetMap that has the roads.
     pub barriers: Option<Dataset<'a>>,
     pub rules: Rules,
+    /// Columns that go into the instance though nothing reads them, or `all`.
+    pub keep: Vec<String>,
 
     pub towns: Option<Dataset<'a>>,
     /// Without them, straight lines between neighbouring towns are proposed.

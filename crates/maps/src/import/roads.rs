@@ -1,5 +1,6 @@
 //! A road network and the sites beside it become an instance file.
 
+use super::kept::Kept;
 use super::request::{Import, Imported};
 use super::{customers, existing};
 use crate::hashing::HashSet;
@@ -37,7 +38,9 @@ impl Import<'_> {
         let (reader, mut report) = (self.reader(ledger, budget), Report::default());
         let is_osm = |dataset: &&Dataset| Format::of(dataset.file.bytes) == Some(Format::Osm);
         let credit = [roads, sites].iter().any(is_osm).then_some(OSM_CREDIT);
-        let sites = Sites::read(sites, Form::SITES, &self.hints, reader)?;
+        let mut sites = Sites::read(sites, Form::SITES, &self.hints, reader)?;
+        let mut kept = Kept::new(&self.keep, &self.hints);
+        kept.of_sites(&mut sites);
         let has_commas = sites.table.places_have(DecimalMark::Comma);
         let read_tariffs = |dataset| {
             let table = Table::read(dataset, Form::TARIFFS, Purpose::Roads, &self.hints, reader)?;
@@ -50,6 +53,7 @@ impl Import<'_> {
         let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
         let mut ways = ways::Ways::default();
         ways.add_roads(roads, reader, &self.hints, &tariffs, &areas, &mut report)?;
+        let public = if is_osm(&roads) { ways.ways.len() } else { 0 };
         let cables = self.existing.iter().map(|file| existing::read(file, reader, &region));
         let (mut cables, earlier): (Vec<_>, Vec<_>) = cables.collect::<Result<_, _>>()?;
         let statuses = self.existing.iter().zip(&mut cables).map(|(file, cables)| {
@@ -63,6 +67,8 @@ impl Import<'_> {
             let added = ways.add_existing(cables, statuses, &tariffs, &mut report);
             added.map_err(|fault| ImportError::in_file(existing.file.name, fault))?;
         }
+        kept.of_lines(&mut ways.ways[public..], &tariffs);
+        kept.check()?;
         let mut barriers = if is_osm(&roads) {
             reader.read_all(roads, Purpose::Barriers)?
         } else {

@@ -167,7 +167,7 @@ impl Comparison {
         )
     }
 
-    pub fn write_geopackage(&self, out: impl Write) -> io::Result<()> {
+    pub fn write_geopackage(&self, out: impl Write + io::Seek) -> io::Result<()> {
         write::geopackage(&[&self.cables, &self.sites, &self.table], true, out)
     }
 }

@@ -56,7 +56,7 @@ impl Plan {
         self.geojson(self.sealed(&[layer]).with("name", layer.name), &[layer], out)
     }
 
-    pub fn write_geopackage(&self, out: impl Write) -> io::Result<()> {
+    pub fn write_geopackage(&self, out: impl Write + io::Seek) -> io::Result<()> {
         let head = self.sealed(&[&self.cables, &self.sites]);
         let facts = head.iter().map(|(name, value)| (name, Fields::plain(value)));
         let facts = facts.chain(self.notes.iter().map(|note| ("note", note.clone())));
@@ -71,16 +71,17 @@ impl Plan {
     }
 
     /// One row a cable. Between towns, the first three columns are those of a routes file.
-    pub fn write_csv(&self, out: impl Write) -> io::Result<()> {
+    pub fn sheet(&self) -> Layer {
         let row = |row: &Row| {
             let mut fields = row.fields.clone();
             ["kind", OF_ROAD].into_iter().for_each(|name| fields.remove(name));
             Row::plain(fields)
         };
         let columns = self.cables.columns.strip_prefix(&["kind"]).unwrap_or(self.cables.columns);
-        write::csv(
-            &Layer { rows: self.cables.rows.par_iter().map(row).collect(), columns, ..self.cables },
-            out,
-        )
+        Layer { rows: self.cables.rows.par_iter().map(row).collect(), columns, ..self.cables }
+    }
+
+    pub fn write_csv(&self, out: impl Write) -> io::Result<()> {
+        write::csv(&self.sheet(), out)
     }
 }

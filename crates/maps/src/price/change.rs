@@ -40,6 +40,17 @@ impl Tariffs {
             self.fees.set(place, &new).map_err(|words| fault(&words))?;
             return Ok(format!("{} at {}", roads.trim(), amount.trim()));
         }
+        // Its roads would all pass for having a `no` there.
+        let is_unknown =
+            |name: &&String| !is_implied(name) && known.iter().all(|line| line.2.text(&[name]).is_none());
+        if let Some(name) =
+            new.conditions.iter().map(|own| &own.0).filter(|own| Some(&***own) != kinds).find(is_unknown)
+        {
+            return Err(fault(&format!(
+                "there is no such road here. If your file has {0}, import it with --keep {name}",
+                quote(name)
+            )));
+        }
         let is_for_roads = new.crosses().is_none() && !new.names(DROP, kinds) && !new.names(EXISTING, kinds);
         let held = self.rows.iter().find(|old| old.key().is_subset(&key));
         if lacks_roads && is_for_roads && price.is_some() && held.is_some_and(|old| old.price.is_none()) {

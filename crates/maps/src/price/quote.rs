@@ -75,21 +75,17 @@ impl Tariffs {
         Quote { rate, row: row.map(|row| row.row).filter(|&row| row > 0) }
     }
 
-    /// Those that may have priced a road, or that name it.
-    pub fn essentials(&self, all: &Fields) -> Fields {
+    /// Whether an attribute may have priced a road, or names it.
+    pub fn is_essential(&self, own: &str) -> bool {
         let asked = || self.rows.iter().flat_map(|row| &row.conditions).map(|(name, _)| &**name);
-        let is_asked = |own: &str| {
-            let cut = asked().filter_map(|name| name.get(..SHAPEFILE_LETTERS));
-            [ALWAYS, CLASS]
-                .into_iter()
-                .flatten()
-                .copied()
-                .chain(asked())
-                .chain(cut)
-                .any(|name| is_same_word(uncommented(name), uncommented(own)))
-        };
-        all.iter()
-            .filter(|(name, _)| is_asked(name))
-            .fold(Fields::default(), |kept, (name, value)| kept.with(name, value))
+        let cut = asked().filter_map(|name| name.get(..SHAPEFILE_LETTERS));
+        let mut all = [ALWAYS, CLASS].into_iter().flatten().copied().chain(asked()).chain(cut);
+        all.any(|name| is_same_word(uncommented(name), uncommented(own)))
+    }
+
+    pub fn essentials(&self, all: &Fields) -> Fields {
+        let mut kept = all.clone();
+        kept.retain(|name| self.is_essential(name));
+        kept
     }
 }

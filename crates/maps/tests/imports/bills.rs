@@ -100,7 +100,7 @@ fn an_answer_with_no_tree_has_no_amounts() {
         let (plan, mut file) = (solved.atlas.plan(&Answer { status, ..Answer::default() }), Vec::new());
         let rows = Vec::from_iter(plan.bill.layer().rows.into_iter().map(|row| row.fields));
         assert_eq!(json!(rows), json!([{"class": "no plan", "status": status}]));
-        plan.write_geopackage(&mut file).unwrap();
+        plan.write_geopackage(std::io::Cursor::new(&mut file)).unwrap();
         let read = Drawing::read(&dataset(&file), &Budget::unlimited()).unwrap();
         assert_eq!(json!(read.figures())["spent"], Value::Null);
         let changes =

@@ -88,7 +88,7 @@ fn what_a_map_of_changes_has_dropped_is_no_part_of_a_plan() {
     let new = old.what_if(json!({"tariff": ["track=200"], "site": ["b=skip"]}));
     Comparison::new(&old.drawing(), &new.drawing(), &Budget::unlimited())
         .unwrap()
-        .write_geopackage(&mut changes)
+        .write_geopackage(std::io::Cursor::new(&mut changes))
         .unwrap();
     new.assert_costs(json!(read(&changes).figures())["spent"].as_f64().unwrap());
     let [own, right] =
@@ -136,7 +136,9 @@ fn a_stored_plan_still_says_how_its_costs_were_rounded() {
     let rounded = serde_json::from_str(r#"{"decimals": 0, "cost": 1}"#).unwrap();
     let (answer, mut files) = (api::Answer { rounded, ..solved.answer }, [Vec::new(), Vec::new()]);
     let plan = solved.atlas.plan(&answer);
-    plan.write_geojson(&mut files[0]).and_then(|()| plan.write_geopackage(&mut files[1])).unwrap();
+    plan.write_geojson(&mut files[0])
+        .and_then(|()| plan.write_geopackage(std::io::Cursor::new(&mut files[1])))
+        .unwrap();
     files
         .iter()
         .for_each(|file| assert_eq!(solved.atlas.answer_of(&read(file)).unwrap().rounded, answer.rounded));
@@ -144,7 +146,10 @@ fn a_stored_plan_still_says_how_its_costs_were_rounded() {
 
 #[test]
 fn a_users_attribute_takes_no_others_place_and_is_not_taken_for_ours() {
-    let plan = Solved::in_detail(village().plan().file, Detail::new(true, None, None).unwrap());
+    let plan = Solved::in_detail(
+        Town { keep: vec!["all".into()], ..village() }.plan().file,
+        Detail::new(true, None, None).unwrap(),
+    );
     let has = |kind, word: &str| {
         plan.those("kind", kind)[0].as_object().unwrap().values().any(|own: &Value| own == word)
     };

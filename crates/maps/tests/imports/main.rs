@@ -19,6 +19,7 @@ mod formats;
 mod generate;
 mod handed_back;
 mod joining;
+mod kept;
 mod laws;
 mod more;
 mod optima;

@@ -36,7 +36,7 @@ fn near(value: &Value, expected: f64, slack: f64) -> bool {
 
 #[test]
 fn runs_are_merged_between_branch_points_and_keep_their_roads_attributes() {
-    let plan = last_quarter().plan();
+    let plan = Town { keep: vec!["all".into()], ..last_quarter() }.plan();
     assert_eq!([plan.those("kind", "cable").len(), plan.those("kind", "site").len()], [6, 3]);
     let street = plan.those("name", "High Street");
     assert_eq!([&street[0]["ref"], &street[1]["ref"]], [&json!("2;1"), &json!(2)]);

@@ -63,6 +63,7 @@ pub struct Town {
     pub barriers: Option<Vec<u8>>,
     pub rules: Rules,
     pub hints: Hints,
+    pub keep: Vec<String>,
 }
 
 pub fn dataset(bytes: &[u8]) -> Dataset<'_> {
@@ -81,6 +82,7 @@ impl Town {
             rules: self.rules,
             barriers: self.barriers.as_deref().map(dataset),
             hints: self.hints.clone(),
+            keep: self.keep.clone(),
             ..Import::default()
         };
         import.run(budget).map_err(|error| error.to_string())
@@ -127,7 +129,7 @@ impl Solved {
         let (plan, mut geojson, mut geopackage, mut report) =
             (atlas.plan(&answer), Vec::new(), Vec::new(), Vec::new());
         plan.write_geojson(&mut geojson).unwrap();
-        plan.write_geopackage(&mut geopackage).unwrap();
+        plan.write_geopackage(std::io::Cursor::new(&mut geopackage)).unwrap();
         plan.write_layer(&plan.report, &mut report).unwrap();
         let [map, report] = [&geojson, &report].map(|bytes| serde_json::from_slice(bytes).unwrap());
         Solved { file, atlas, answer, cost, geojson, geopackage, map, report }

@@ -30,6 +30,9 @@ pub struct ImportRequest {
     existing: Vec<File>,
     avoid: Option<File>,
     barriers: Option<File>,
+    /// Columns that the instance is to have though nothing reads them, or `all`.
+    #[serde(default)]
+    keep: Vec<String>,
     reach: Option<f64>,
     drops: Option<usize>,
     longest_drop: Option<f64>,
@@ -167,6 +170,7 @@ impl ImportRequest {
                 snap: self.snap.unwrap_or(usual.snap),
                 transit: self.transit,
             },
+            keep: self.keep.clone(),
             towns: self.towns.as_ref().map(File::dataset),
             routes: self.routes.as_ref().map(File::dataset),
             junctions: self.junctions,

@@ -86,11 +86,20 @@ pub enum Format {
 
 pub const GEOJSON: &str = "application/geo+json";
 
+/// For a format whose head is written last.
+fn spooled(
+    reply: &mut dyn Write,
+    write: impl FnOnce(&mut std::io::Cursor<Vec<u8>>) -> std::io::Result<()>,
+) -> std::io::Result<()> {
+    let mut file = Default::default();
+    write(&mut file).and_then(|()| reply.write_all(file.get_ref()))
+}
+
 impl Format {
     pub fn write(self, plan: &Plan, reply: &mut dyn Write) -> Done {
         let written = match self {
             Self::Geojson => plan.write_geojson(reply),
-            Self::Gpkg => plan.write_geopackage(reply),
+            Self::Gpkg => spooled(reply, |file| plan.write_geopackage(file)),
             Self::Csv => plan.write_csv(reply),
             Self::Bill => write::csv(&plan.bill.layer(), reply),
             Self::Report => plan.write_layer(&plan.report, reply),

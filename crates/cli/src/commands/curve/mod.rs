@@ -1,6 +1,7 @@
 mod solvers;
 
 use crate::exit::Exit;
+use crate::formats;
 use crate::input::{self, Input, Threads};
 use crate::plan_files::{PlanFiles, show_bill};
 use crate::remote::{self, Remote};
@@ -46,11 +47,11 @@ pub struct Args {
     points: usize,
 
     /// Write the table as CSV
-    #[arg(long = "csv", value_name = "OUT")]
+    #[arg(long = "csv", value_name = "OUT", value_parser = formats::named(formats::SHEET))]
     table: Option<PathBuf>,
 
     /// Write the plot as SVG
-    #[arg(long, visible_alias = "plot", value_name = "OUT")]
+    #[arg(long, visible_alias = "plot", value_name = "OUT", value_parser = formats::named(formats::PLOT))]
     svg: Option<PathBuf>,
 
     /// Print a line of JSON for each plan. Those for targets are the last
@@ -217,9 +218,7 @@ impl Args {
     }
 
     fn write(&self, points: &[Point]) -> Result<()> {
-        self.table
-            .iter()
-            .try_for_each(|path| output::write(path, |out| write::csv(&Point::table(points), out)))?;
+        self.table.iter().try_for_each(|path| formats::write_sheet(path, &Point::table(points)))?;
         self.svg
             .iter()
             .try_for_each(|path| output::write(path, |out| out.write_all(Point::plot(points)?.as_bytes())))

@@ -36,6 +36,10 @@ impl Attributes {
         self.0.get()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.json() == "{}"
+    }
+
     pub fn fields(&self) -> Fields {
         serde_json::from_str(self.json()).unwrap_or_default()
     }
@@ -137,6 +141,10 @@ impl Fields {
     /// Whatever the case of its name.
     pub fn remove(&mut self, name: &str) {
         self.0.retain(|own, _| !is_same_word(own, name));
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&str) -> bool) {
+        self.0.retain(|name, _| keep(name));
     }
 
     pub fn get(&self, name: &str) -> Option<&RawValue> {

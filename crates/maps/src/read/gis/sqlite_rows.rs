@@ -1,4 +1,4 @@
-//! Rows on their way into SQLite or out of it. It serves one thread, and all threads can work on these.
+//! Rows on their way out of SQLite. It serves one thread, and all threads can work on these.
 
 use super::dataset::Fault;
 use crate::Budget;
@@ -48,7 +48,7 @@ impl Batch {
     }
 
     #[inline]
-    pub fn push(&mut self, value: ValueRef) {
+    fn push(&mut self, value: ValueRef) {
         let mut store = |bytes: &[u8]| {
             self.bytes.extend_from_slice(bytes);
             self.bytes.len() - bytes.len()..self.bytes.len()

@@ -97,6 +97,10 @@ impl<'a> Table<'a> {
         self.bound.iter().any(|(_, places)| places.contains(&place))
     }
 
+    pub fn binds(&self, heading: &str) -> bool {
+        self.headings.iter().position(|own| own == heading).is_some_and(|place| self.is_bound(place))
+    }
+
     pub fn has(&self, column: Column) -> bool {
         !self.places_of(column).is_empty()
     }

@@ -1,0 +1,99 @@
+//! The columns that a layer's rows have between them, and their types.
+
+use super::layer::{Layer, Row};
+use crate::hashing::Hasher;
+use crate::parallel::in_chunks;
+use crate::read::gis::attributes::OTHER_COLUMN;
+use indexmap::IndexMap;
+use std::borrow::Cow;
+use std::collections::HashSet;
+
+/// OpenStreetMap has no end of keys, and SQLite has. Later ones share a column of JSON, as they do in GDAL.
+const MOST_COLUMNS: usize = 250;
+
+/// Each holds all the values of those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Type {
+    Boolean,
+    Integer,
+    Real,
+    Text,
+}
+
+impl Type {
+    pub fn of(json: &str) -> Self {
+        match json {
+            "true" | "false" => Self::Boolean,
+            text if text.starts_with('"') => Self::Text,
+            text if text.parse::<i64>().is_ok() => Self::Integer,
+            text if text.parse::<f64>().is_ok() => Self::Real,
+            _ => Self::Text,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        ["BOOLEAN", "INTEGER", "REAL", "TEXT"][self as usize]
+    }
+}
+
+/// The rows' fields as the columns of one table.
+pub struct Columns<'a> {
+    names: IndexMap<&'a str, Option<Type>, Hasher>,
+    /// The names, made distinct whatever their case.
+    pub headings: Vec<String>,
+    pub types: Vec<Type>,
+}
+
+impl<'a> Columns<'a> {
+    pub fn of(layer: &'a Layer) -> Self {
+        let mut names: IndexMap<_, _, Hasher> = layer.columns.iter().map(|&name| (name, None)).collect();
+        let mut has_others = false;
+        let types = |rows: &'a [Row]| {
+            let mut types = IndexMap::<_, Type, Hasher>::default();
+            for (name, json) in rows.iter().flat_map(|row| row.fields.unparsed()) {
+                let kind = types.entry(name).or_insert(Type::Boolean);
+                *kind = Type::of(json).max(*kind);
+            }
+            types
+        };
+        for (name, own) in in_chunks(&layer.rows, types).flatten() {
+            if names.len() < MOST_COLUMNS || names.contains_key(name) {
+                let kind = names.entry(name).or_default();
+                *kind = (*kind).max(Some(own));
+            } else {
+                has_others = true;
+            }
+        }
+        let mut taken: HashSet<String> = ["fid", "geom", ""].map(str::to_owned).into();
+        let all = || {
+            names.iter().map(|(&name, &kind)| (name, kind)).chain(has_others.then_some((OTHER_COLUMN, None)))
+        };
+        let distinct = |(name, _): (&str, _)| {
+            let mut heading = name.replace(char::is_control, " ");
+            while !taken.insert(heading.to_lowercase()) {
+                heading.push('_');
+            }
+            heading
+        };
+        let headings = all().map(distinct).collect();
+        let types = all().map(|(_, kind)| kind.unwrap_or(Type::Text)).collect();
+        Self { names, headings, types }
+    }
+
+    pub fn cells<'r>(&self, row: &'r Row) -> Vec<Option<Cow<'r, str>>> {
+        let (mut cells, mut others) = (vec![None; self.headings.len()], IndexMap::new());
+        let mut next = 0;
+        for (name, value) in row.fields.unparsed() {
+            // Fields nearly always come in the columns' order.
+            let is_next = self.names.get_index(next).is_some_and(|own| *own.0 == name);
+            match if is_next { Some(next) } else { self.names.get_index_of(name) } {
+                Some(column) => (cells[column], next) = (Some(Cow::Borrowed(value)), column + 1),
+                None => _ = others.insert(name, row.fields.get(name)),
+            }
+        }
+        if !others.is_empty() {
+            cells[self.names.len()] = serde_json::to_string(&others).ok().map(Cow::Owned);
+        }
+        cells
+    }
+}

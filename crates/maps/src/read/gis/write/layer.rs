@@ -1,0 +1,46 @@
+//! What is written.
+
+use crate::earth::Position;
+use crate::read::gis::attributes::Fields;
+use crate::read::gis::geometry::Shape;
+
+pub struct Layer {
+    pub name: &'static str,
+    /// Points or lines. `None` for a plain table.
+    pub shape: Option<Shape>,
+    /// It has these even with no rows.
+    pub columns: &'static [&'static str],
+    pub rows: Vec<Row>,
+}
+
+pub struct Row {
+    /// Empty if it has no place.
+    pub polyline: Vec<Position>,
+    pub fields: Fields,
+}
+
+impl Row {
+    pub fn plain(fields: Fields) -> Self {
+        Self { polyline: Vec::new(), fields }
+    }
+
+    /// Appends its shape as well-known binary. It must have a place.
+    pub(super) fn add_wkb(&self, shape: Shape, out: &mut Vec<u8>) {
+        let is_line = shape == Shape::Line;
+        out.extend([1, 1 + u8::from(is_line), 0, 0, 0]);
+        if is_line {
+            out.extend((self.polyline.len() as u32).to_le_bytes());
+        }
+        let positions = if is_line { &self.polyline[..] } else { &self.polyline[..1] };
+        positions.as_flattened().iter().for_each(|number| out.extend(number.to_le_bytes()));
+    }
+
+    /// Its south-west corner, and its north-east one.
+    pub(super) fn bounds(&self) -> Option<[Position; 2]> {
+        self.polyline.iter().map(|&at| [at; 2]).reduce(around_both)
+    }
+}
+
+pub fn around_both([low, high]: [Position; 2], other: [Position; 2]) -> [Position; 2] {
+    [[0, 1].map(|axis| low[axis].min(other[0][axis])), [0, 1].map(|axis| high[axis].max(other[1][axis]))]
+}

@@ -1,0 +1,17 @@
+//! Layers in the formats of a GIS or a spreadsheet.
+
+mod columns;
+mod geojson;
+mod geopackage;
+mod layer;
+mod ours;
+mod pages;
+mod rtree;
+mod sheets;
+
+pub use geojson::geojson;
+pub use geopackage::geopackage;
+pub use layer::{Layer, Row};
+pub use ours::what_else_is_in;
+pub(crate) use sheets::defuse_formula;
+pub use sheets::{csv, xlsx};

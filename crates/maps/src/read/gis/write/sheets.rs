@@ -1,0 +1,75 @@
+//! A layer as CSV, or as a workbook.
+
+use super::columns::{Columns, Type};
+use super::layer::Layer;
+use crate::parallel::in_chunks;
+use crate::read::gis::attributes::unquoted;
+use rust_xlsxwriter::{DocProperties, ExcelDateTime, Format, Workbook, XlsxError};
+use std::io::{self, Write};
+
+/// With the headings.
+const MOST_ROWS_OF_WORKBOOK: usize = 1 << 20;
+/// A spreadsheet's number holds no more.
+const MOST_DIGITS: usize = 15;
+
+pub fn csv(layer: &Layer, mut out: impl Write) -> io::Result<()> {
+    fn records(all: impl Iterator<Item = impl Iterator<Item = String>>) -> io::Result<Vec<u8>> {
+        let mut text = csv::Writer::from_writer(Vec::new());
+        all.map(|cells| cells.map(defuse_formula)).try_for_each(|cells| text.write_record(cells))?;
+        text.into_inner().map_err(csv::IntoInnerError::into_error)
+    }
+    let columns = Columns::of(layer);
+    out.write_all(&records([columns.headings.iter().cloned()].into_iter())?)?;
+    let cells =
+        |row| columns.cells(row).into_iter().map(|cell| unquoted(&cell.unwrap_or_default()).into_owned());
+    in_chunks(&layer.rows, |rows| records(rows.iter().map(cells)))
+        .try_for_each(|text| out.write_all(&text?))?;
+    out.flush()
+}
+
+/// A spreadsheet would run a name that starts like a formula. Where the decimal mark is a comma it splits at semicolons and
+/// heeds none of our quotes, so each part of a cell may be one of its own.
+pub(crate) fn defuse_formula(cell: String) -> String {
+    if cell.parse::<f64>().is_ok() {
+        return cell;
+    }
+    let defuse = |part: &str| {
+        let is_formula = part.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
+        if is_formula { format!("'{part}") } else { part.to_owned() }
+    };
+    let guard = if cell.starts_with(['\t', '\r']) { "'" } else { "" };
+    [guard.to_owned()].into_iter().chain(cell.split_inclusive([';', '\t', '\r', '\n']).map(defuse)).collect()
+}
+
+/// Its text is never run as a formula. A whole number that is too long for a spreadsheet is text too.
+pub fn xlsx(layer: &Layer, mut out: impl Write) -> io::Result<()> {
+    if layer.rows.len() >= MOST_ROWS_OF_WORKBOOK {
+        return Err(io::Error::other(format!(
+            "{} rows are too many for .xlsx; write .csv",
+            layer.rows.len()
+        )));
+    }
+    let build = || {
+        let (columns, mut book) = (Columns::of(layer), Workbook::new());
+        // The same plan always gives the same bytes.
+        let made = ExcelDateTime::from_ymd(2000, 1, 1)?;
+        book.set_properties(&DocProperties::new().set_creation_datetime(&made));
+        let sheet = book.add_worksheet().set_name(layer.name)?.set_freeze_panes(1, 0)?;
+        sheet.write_row_with_format(0, 0, &columns.headings, &Format::new().set_bold())?;
+        for (row, number) in layer.rows.iter().zip(1..) {
+            for (json, column) in columns.cells(row).into_iter().zip(0..) {
+                let Some(json) = json else { continue };
+                match (Type::of(&json), json.parse::<f64>()) {
+                    (Type::Boolean, _) => sheet.write_boolean(number, column, json == "true")?,
+                    (kind, Ok(value)) if kind == Type::Real || json.len() <= MOST_DIGITS => {
+                        sheet.write_number(number, column, value)?
+                    }
+                    _ => sheet.write_string(number, column, unquoted(&json))?,
+                };
+            }
+        }
+        sheet.autofit();
+        book.save_to_buffer()
+    };
+    out.write_all(&build().map_err(|error: XlsxError| io::Error::other(error.to_string()))?)
+}
