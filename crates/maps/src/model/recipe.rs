@@ -41,6 +41,9 @@ pub struct Recipe {
     /// Whether a road through a building may end at any of its walls. Up to 0.4 only one would do.
     #[serde(default)]
     pub(super) taps_every_wall: bool,
+    /// Whether its drops keep out of other sites' buildings. Up to 0.5 they did not.
+    #[serde(default)]
+    pub(super) spares_buildings: bool,
     pub(super) notes: Vec<String>,
 }
 

@@ -19,6 +19,7 @@ use crate::roads::drops::SPARE_METRES;
 use crate::roads::links;
 use crate::roads::points::{self, Point};
 use crate::roads::rules::Rules;
+use crate::roads::stranded;
 use crate::roads::streets::Streets;
 use crate::{Budget, ImportError};
 use rayon::prelude::*;
@@ -65,6 +66,8 @@ impl Survey {
         let vertices = Vec::from_iter(point_of.iter().map(|&point| vertices[point]));
         if !is_variant {
             check_reached(&sites, &vertices, rules)?;
+            let left_out = sites.iter().zip(&vertices).filter(|(_, vertex)| vertex.is_none());
+            stranded::refuse(left_out.map(|(site, _)| site), &streets, rules)?;
         }
 
         let positions = served.iter().map(|(point, _)| point.place.as_ref().map(|place| place.at)).collect();
@@ -118,7 +121,7 @@ impl Survey {
         warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
-        let (spare, &Streets { tracing, is_of_this_release: taps_every_wall, .. }) =
+        let (spare, &Streets { tracing, is_of_this_release: taps_every_wall, spares_buildings, .. }) =
             (Some(Spare::of(&streets)), &streets);
         drop(straights);
         drop_aside((streets, points, access));
@@ -155,6 +158,7 @@ impl Survey {
             forbidden: barriers.roads,
             edition: edition(tracing),
             taps_every_wall,
+            spares_buildings,
             notes: own_notes,
         };
         let head = [Entry::Geographic]

@@ -12,6 +12,8 @@ use geo::{Area, BoundingRect, Contains, LineLocatePoint, LineString, Polygon};
 const DEPTH_METRES: f64 = 0.02;
 /// A line is cut back by this, so that its ends on the two sides of a narrow area do not touch.
 const CLEAR_METRES: f64 = 0.55 * TOUCH_METRES;
+/// How far along a drop its first obstacle is sought.
+pub const FIRST_LOOK_METRES: f64 = 16.0;
 /// A ring that jumps the date line is taken the short way round, but only if it is then narrower than this.
 const MOST_DEGREES_ACROSS: f64 = 10.0;
 
@@ -129,9 +131,8 @@ impl Areas {
         }
         let (mut runs, mut inside, mut was_inside) = (Vec::<(Vec<Position>, [bool; 2])>::new(), None, None);
         for leg in polyline.windows(2).map(|leg| [leg[0], leg[1]]).filter(|leg| leg[0] != leg[1]) {
-            let (scale, to) = (earth::metres_per_degree(leg[0]), earth::beside(leg[0], leg[1]));
-            let heading = [0, 1].map(|axis| (to[axis] - leg[0][axis]) * scale[axis]);
-            for step in self.stops(leg)?.windows(2).map(|step| [step[0], step[1]]) {
+            let heading = heading(leg);
+            for step in self.stops(leg, 1.0)?.windows(2).map(|step| [step[0], step[1]]) {
                 let middle = earth::between(step, 0.5);
                 let is_inside = self.flank(middle, heading)?;
                 inside = inside.or(is_inside.then_some(middle));
@@ -156,23 +157,48 @@ impl Areas {
     }
 
     pub fn blocks(&self, leg: [Position; 2]) -> Result<bool, Crowded> {
-        Ok(self.clip(leg.into())?.1.is_some())
+        if self.rings.is_empty() || leg[0] == leg[1] {
+            return Ok(false);
+        }
+        // Among many areas a long line meets one soon, so it is followed ever further.
+        let (heading, mut seen) = (heading(leg), 0);
+        let mut share = FIRST_LOOK_METRES / heading[0].hypot(heading[1]);
+        loop {
+            let stops = self.stops(leg, share)?;
+            for step in stops.windows(2).skip(seen) {
+                if self.flank(earth::between([step[0], step[1]], 0.5), heading)? {
+                    return Ok(true);
+                }
+            }
+            if share >= 1.0 {
+                return Ok(false);
+            }
+            (seen, share) = (stops.len() - 1, 2.0 * share);
+        }
     }
 
-    /// Its ends, and in order between them wherever it crosses a border.
-    fn stops(&self, leg @ [from, to]: [Position; 2]) -> Result<Vec<Position>, Crowded> {
+    /// Its ends, and in order between them wherever it crosses a border. Those beyond this share of it are left out.
+    fn stops(&self, leg @ [from, to]: [Position; 2], most: f64) -> Result<Vec<Position>, Crowded> {
         let line = geo::Line::new(from, earth::beside(from, to));
         let crossing =
             |side| line.line_locate_point(&earth::beside(from, earth::intersection(leg, side)?).into());
-        let mut shares: Vec<_> = self.borders.within(leg)?.into_iter().filter_map(crossing).collect();
-        shares.retain(|&share| 0.0 < share && share < 1.0);
+        let last = if most < 1.0 { earth::between(leg, most) } else { to };
+        let mut shares: Vec<_> =
+            self.borders.within([from, last])?.into_iter().filter_map(crossing).collect();
+        shares.retain(|&share| 0.0 < share && share < most.min(1.0));
         shares.sort_by(f64::total_cmp);
         Ok([from]
             .into_iter()
             .chain(shares.into_iter().map(|share| earth::between(leg, share)))
-            .chain([to])
+            .chain((most >= 1.0).then_some(to))
             .collect())
     }
+}
+
+/// In metres east and north.
+fn heading([from, to]: [Position; 2]) -> [f64; 2] {
+    let (scale, to) = (earth::metres_per_degree(from), earth::beside(from, to));
+    [0, 1].map(|axis| (to[axis] - from[axis]) * scale[axis])
 }
 
 fn cut_back(run: &mut Vec<Position>) {

@@ -3,7 +3,7 @@
 use super::avoid::Areas;
 use super::barriers::{Barriers, Crossed};
 use super::tariffs::Tariffs;
-use crate::earth::{self, Plane, Position};
+use crate::earth::{Plane, Position};
 use crate::hashing::HashMap;
 use crate::join::Crowded;
 use crate::read::table::yes_or_no;
@@ -92,29 +92,34 @@ impl Ground {
         Ok(self.rate(leg)?.is_some_and(|rate| !rate.is_last_resort))
     }
 
-    /// The share of a segment that is nearest to `foot`, of those that nothing hides from a place.
-    pub fn in_sight(
+    /// At least the sides that no drop may cross, in the box with these corners.
+    pub fn obstacles(
         &self,
-        from: Position,
-        segment: [Position; 2],
-        foot: f64,
+        corners: [Position; 2],
         is_last_resort: bool,
-    ) -> Result<Option<f64>, Crowded> {
-        let corners = earth::bounds([from, segment[0], segment[1]]);
+    ) -> Result<Vec<[Position; 2]>, Crowded> {
         let mut sides = self.areas.sides(corners)?;
         let bars = |kind| self.across(Some(kind)).is_none_or(|rate| rate.is_last_resort && !is_last_resort);
         sides.extend(self.barriers.near(corners)?.filter(|&(_, kind)| bars(kind)).map(|(side, _)| side));
-        let plane = Plane::at(from);
-        let ends = segment.map(|end| plane.flat(end));
-        let margin = CLEAR_METRES / (ends[1].x - ends[0].x).hypot(ends[1].y - ends[0].y);
-        let shadows = sides.into_iter().filter_map(|side| shadow(ends, side.map(|end| plane.flat(end))));
-        let mut shadows: Vec<_> = shadows.map(|[from, to]| [from - margin, to + margin]).collect();
-        shadows.sort_by(|one, other| one[0].total_cmp(&other[0]));
-        shadows.dedup_by(|next, last| (next[0] <= last[1]).then(|| last[1] = last[1].max(next[1])).is_some());
-        let own = shadows.into_iter().find(|[from, to]| (from..=to).contains(&&foot));
-        let edges = own.into_iter().flatten().filter(|share| (0.0..=1.0).contains(share));
-        Ok(edges.min_by(|one, other| (one - foot).abs().total_cmp(&(other - foot).abs())))
+        Ok(sides)
     }
+}
+
+/// The shares of a segment round `foot` that these sides hide from a place, if they hide that.
+pub fn shadow_over(
+    from: Position,
+    segment: [Position; 2],
+    foot: f64,
+    sides: &[[Position; 2]],
+) -> Option<[f64; 2]> {
+    let plane = Plane::at(from);
+    let ends = segment.map(|end| plane.flat(end));
+    let margin = CLEAR_METRES / (ends[1].x - ends[0].x).hypot(ends[1].y - ends[0].y);
+    let shadows = sides.iter().filter_map(|side| shadow(ends, side.map(|end| plane.flat(end))));
+    let mut shadows: Vec<_> = shadows.map(|[from, to]| [from - margin, to + margin]).collect();
+    shadows.sort_by(|one, other| one[0].total_cmp(&other[0]));
+    shadows.dedup_by(|next, last| (next[0] <= last[1]).then(|| last[1] = last[1].max(next[1])).is_some());
+    shadows.into_iter().find(|[from, to]| (from..=to).contains(&&foot))
 }
 
 /// The shares of a segment that a side hides from the origin.

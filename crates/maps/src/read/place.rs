@@ -81,6 +81,41 @@ impl Place {
         corners.chain(self.is_point().then_some(self.at))
     }
 
+    pub fn sides(&self) -> impl Iterator<Item = [Position; 2]> {
+        self.walls.all.iter().map(|wall| [wall.start, wall.end].map(|end| self.plane.position(end)))
+    }
+
+    /// Whether all of another's corners are in it, or on its walls.
+    pub fn holds(&self, other: &Self) -> bool {
+        let is_in = |at| length(at) <= self.radius + SAME_METRES && self.nearest(at).1 <= SAME_METRES;
+        other.corners().all(|corner| is_in(self.plane.flat(corner)))
+    }
+
+    /// Whether a straight line enters it. To run along a wall, or to touch a corner, is not to.
+    pub fn is_crossed_by(&self, leg: [Position; 2]) -> bool {
+        let line = Line::new(self.plane.flat(leg[0]), self.plane.flat(leg[1]));
+        if length(foot(line, Coord::zero()).1) >= self.radius {
+            return false;
+        }
+        let (step, mut stops) = (line.delta(), vec![0.0, 1.0]);
+        let aside = |at: Coord| step.x * (at.y - line.start.y) - step.y * (at.x - line.start.x);
+        for wall in self.walls.near(line, 2.0 * SAME_METRES).iter() {
+            let [from, to] = [wall.start, wall.end].map(aside);
+            if from.abs() <= 2.0 * SAME_METRES * length(step) {
+                stops.push(foot(line, wall.start).0);
+            }
+            if from * to < 0.0 {
+                stops.push(foot(line, wall.start + wall.delta() * (from / (from - to))).0);
+            }
+        }
+        stops.sort_by(f64::total_cmp);
+        stops.dedup();
+        stops.windows(2).map(|pair| line.start + step * pair[0].midpoint(pair[1])).any(|spot| {
+            let is_clear = |&wall: &Line| length(foot(wall, spot).1 - spot) > SAME_METRES;
+            self.surrounds(spot) && self.walls.near(Line::new(spot, spot), SAME_METRES).iter().all(is_clear)
+        })
+    }
+
     /// The corners of a box round it.
     pub fn bounds(&self) -> [Position; 2] {
         self.corners().fold([self.at; 2], |[low, high], corner| earth::bounds([low, high, corner]))
@@ -129,14 +164,18 @@ impl Place {
         all.filter(move |approach| approach.1 <= most)
     }
 
-    /// Its nearest point, and how far that is.
-    fn nearest(&self, spot: Coord) -> (Coord, f64) {
+    fn surrounds(&self, spot: Coord) -> bool {
         let is_east = |wall: &&Line| {
             (wall.start.y > spot.y) != (wall.end.y > spot.y)
                 && spot.x < wall.start.x + (spot.y - wall.start.y) / wall.dy() * wall.dx()
         };
         let eastward = Line::new(spot, Coord { x: self.radius, ..spot });
-        if self.walls.near(eastward, 0.0).iter().filter(is_east).count() % 2 == 1 {
+        self.walls.near(eastward, 0.0).iter().filter(is_east).count() % 2 == 1
+    }
+
+    /// Its nearest point, and how far that is.
+    fn nearest(&self, spot: Coord) -> (Coord, f64) {
+        if self.surrounds(spot) {
             return (spot, 0.0);
         }
         let walls = self.walls.near(Line::new(spot, spot), self.walls.range(spot));

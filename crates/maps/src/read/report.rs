@@ -43,6 +43,7 @@ pub enum Kind {
     Crossing,
     NearMiss,
     Barrier,
+    ThroughBuilding,
     HiddenTariff,
     UnusedTariff,
     UnknownWord,
@@ -74,6 +75,9 @@ impl Kind {
             Self::NearMiss => ["near_miss", "Not joined", "near misses"],
             Self::Barrier => {
                 ["barrier", "Beware", "sites with a drop across a river, a railway or a forbidden road"]
+            }
+            Self::ThroughBuilding => {
+                ["through_building", "Beware", "sites whose every drop crosses another's building"]
             }
             Self::HiddenTariff => ["hidden_tariff", "Beware", "tariffs hidden by a row above"],
             Self::UnusedTariff => ["unused_tariff", "Beware", "tariffs that price nothing"],

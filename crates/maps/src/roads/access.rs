@@ -2,6 +2,7 @@
 
 use super::drops::{Drops, SPARE_METRES};
 use super::islands::{self, Net};
+use super::neighbours::Neighbours;
 use super::pieces::{Piece, Spot};
 use super::points::Point;
 use super::rules::Rules;
@@ -41,6 +42,8 @@ struct Taps {
     feet: Vec<Foot>,
     rim: Vec<Spot>,
     is_in_reach: bool,
+    /// Whether every drop runs through another site's building.
+    is_walled_in: bool,
 }
 
 /// For each point. `sites` are only for the report, each with its point.
@@ -128,16 +131,27 @@ fn search(
     let has_built_drops = streets.has(Role::ExistingDrop);
     let places = sites.iter().filter(|_| has_built_drops).flat_map(|site| &site.place);
     let places = &Index::new(places.map(|place| (place.bounds(), place))).for_wide_searches();
-    let drops =
-        Drops { streets, ground, rules, places, may_round: true, is_last_resort: false, is_as_imported };
+    let neighbours = streets.spares_buildings.then(|| Neighbours::of(sites)).flatten();
+    let drops = Drops {
+        streets,
+        ground,
+        rules,
+        places,
+        neighbours: neighbours.as_ref(),
+        may_round: true,
+        is_last_resort: false,
+        is_as_imported,
+    };
+    // A building in the way changes where a drop runs, but not which parts are of use.
+    let open = drops.through_buildings();
     let (nets, feet) = match exchanges[..] {
-        [] => (islands::of_one_tree(&others, drops, budget)?, Vec::new()),
+        [] => (islands::of_one_tree(&others, open, budget)?, Vec::new()),
         _ => {
             islands::of_exchanges(&exchanges, &others, drops, budget).map(|(net, feet)| (vec![net], feet))?
         }
     };
     let beyond = match exchanges[..] {
-        [] => islands::others(&nets, sites, drops, budget)?,
+        [] => islands::others(&nets, sites, open, budget)?,
         _ => vec![Net::new(); sites.len()],
     };
     let parts = nets.iter().chain(&beyond).flatten().copied().collect();
@@ -146,6 +160,7 @@ fn search(
         if let Some(at) = site.wanted().filter(|_| !site.is_source()) {
             let own = Vec::from_iter(beyond.iter().map(|&part| Net::from([part])));
             nets.iter().chain(&own).try_for_each(|net| taps.add(at, net, drops))?;
+            taps.note_walls(at, drops)?;
         }
         Ok::<_, ImportError>(taps)
     };
@@ -153,8 +168,9 @@ fn search(
     for (site, taps) in sites.iter().zip(budget.map(&Vec::from_iter(sites.iter().zip(beyond)), tap)) {
         let mut taps = taps?;
         // Cable starts at an exchange, and must really get there.
-        if site.is_source() && site.wanted().is_some() {
+        if let Some(at) = site.wanted().filter(|_| site.is_source()) {
             taps.feet.extend(of_exchanges.next().into_iter().flatten());
+            taps.note_walls(at, drops)?;
         }
         budget.spend(BYTES_PER_TAP * (taps.feet.len() + taps.rim.len()))?;
         all.push(taps);
@@ -214,6 +230,13 @@ impl Taps {
         Ok(())
     }
 
+    fn note_walls(&mut self, at: &Place, drops: Drops) -> Result<(), ImportError> {
+        let mut crossings = self.feet.iter().map(|&foot| drops.crosses_a_building(at, foot));
+        let clear = crossings.find(|crosses| !matches!(crosses, Ok(true))).transpose()?;
+        self.is_walled_in = !self.feet.is_empty() && clear.is_none();
+        Ok(())
+    }
+
     fn report(&self, site: &Site, rules: Rules, report: &mut Report) {
         let shortest = self.feet.iter().map(|foot| foot.metres).min_by(f64::total_cmp);
         let (kind, detail) = match shortest {
@@ -227,6 +250,9 @@ impl Taps {
                     rules.longest_drop, site.name
                 ),
             ),
+            Some(_) if self.is_walled_in => {
+                (Kind::ThroughBuilding, "every drop from it crosses another site's building".into())
+            }
             Some(metres) if metres > rules.reach.unwrap_or(2.0 * SPARE_METRES) => {
                 (Kind::LongDrop, format!("its shortest drop is {metres:.0} m"))
             }

@@ -25,15 +25,22 @@ pub fn of_exchanges(
     budget: &Budget,
 ) -> Result<(Net, Vec<Vec<Foot>>), ImportError> {
     let part = |foot: &Foot| drops.streets.pieces[foot.spot.piece].part;
-    let homes = all_homes(sites, drops, &|_| true, budget)?;
+    let open = drops.through_buildings();
+    let homes = all_homes(sites, open, &|_| true, budget)?;
     let settled: Net = homes.into_iter().flatten().flatten().collect();
     let mut all = Vec::new();
     for &at in exchanges {
         budget.go_on()?;
-        let mut feet = drops.all(at, &|_| true)?;
+        let mut feet = open.all(at, &|_| true)?;
         // A scrap that leads to no site does not make the drop to the street too long.
         if feet.first().is_some_and(|foot| !settled.contains(&part(foot))) {
-            feet.extend(drops.all(at, &|piece| settled.contains(&piece.part))?);
+            feet.extend(open.all(at, &|piece| settled.contains(&piece.part))?);
+        }
+        // A clear way to one part is no way to another.
+        let blocked = feet.iter().map(|&foot| Ok(drops.crosses_a_building(at, foot)?.then(|| part(&foot))));
+        for own in blocked.filter_map(Result::transpose).collect::<Result<Net, Crowded>>()? {
+            feet.retain(|foot| part(foot) != own);
+            feet.extend(drops.all(at, &|piece| piece.part == own)?);
         }
         all.push(feet);
     }

@@ -42,6 +42,8 @@ pub struct Streets {
     /// False for the variants of an instance from 0.4 or before, which has one wall for each road and joins up no half-built
     /// drop. They must differ from it by their change alone.
     pub is_of_this_release: bool,
+    /// False likewise for 0.5, whose drops ran through other sites' buildings.
+    pub spares_buildings: bool,
     /// Straight new cable across a gap between two nodes.
     pub links: Vec<[usize; 2]>,
     /// So many of them, at the start, are between roads.
@@ -72,6 +74,7 @@ impl Streets {
             legs,
             tracing,
             is_of_this_release: true,
+            spares_buildings: true,
             links: Vec::new(),
             gaps: 0,
             cuts,

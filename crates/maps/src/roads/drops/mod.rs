@@ -1,6 +1,9 @@
 //! The spots that a site's straight drops lead to. What is allowed is decided first, and only then are the nearest kept.
 
+mod slanting;
+
 use super::chains::Tracing;
+use super::neighbours::Neighbours;
 use super::pieces::{Piece, SAME_METRES};
 use super::points::Point;
 use super::rules::Rules;
@@ -15,6 +18,8 @@ use crate::read::place::Place;
 /// No drop is this much longer than a site's shortest straight one, or the plan would leave the roads for the fields.
 pub const SPARE_METRES: f64 = 100.0;
 const FIRST_SEARCH_METRES: f64 = 50.0;
+/// Beyond this a search costs more than to see whether anything leads out at all.
+const WIDE_SEARCH_METRES: f64 = 200.0;
 /// An existing drop is a site's own if it ends this near, whatever other sites there are.
 const OWN_METRES: f64 = 1.0;
 /// A wall that runs beside a road for this long has a drop at each end, since the cable may come from either side.
@@ -29,6 +34,8 @@ pub struct Drops<'a> {
     pub rules: Rules,
     /// Of all sites, wanted or not, if any drop is built already.
     pub places: &'a Index<&'a Place>,
+    /// `None` if a drop may run through another site's building.
+    pub neighbours: Option<&'a Neighbours<'a>>,
     /// Whether a drop may slant round the end of a forbidden barrier.
     pub may_round: bool,
     /// Whether it may cross a forbidden main road that the tariffs have no price for.
@@ -66,26 +73,48 @@ impl Drops<'_> {
             .then_some(Self { is_last_resort: true, ..self })
     }
 
+    pub fn through_buildings(self) -> Self {
+        Self { neighbours: None, ..self }
+    }
+
+    pub fn crosses_a_building(self, at: &Place, foot: Foot) -> Result<bool, Crowded> {
+        self.neighbours.map_or(Ok(false), |all| all.block(at, at.drop_to(foot.spot.at)))
+    }
+
     fn allows(self, at: &Place, foot: Foot) -> Result<bool, Crowded> {
+        Ok(!self.crosses_a_building(at, foot)? && self.ground_allows(at, foot)?)
+    }
+
+    fn ground_allows(self, at: &Place, foot: Foot) -> Result<bool, Crowded> {
         let rate = self.ground.rate(at.drop_to(foot.spot.at))?;
         Ok(rate.is_some_and(|rate| self.is_last_resort || !rate.is_last_resort))
     }
 
     /// Roads are chosen as if there were no existing cable, so that more of it never takes a drop away.
     fn new_ones(self, at: &Place, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
-        let (mut feet, longest) = (Vec::new(), self.rules.longest_drop);
-        let shortest = match self.shortest(at, Role::Road, longest, is_wanted)? {
-            None => self.shortest(at, Role::Existing, longest, is_wanted)?,
+        let (open, longest) = (self.through_buildings(), self.rules.longest_drop);
+        let shortest = match open.shortest(at, Role::Road, longest, is_wanted)? {
+            None => open.shortest(at, Role::Existing, longest, is_wanted)?,
             road => road,
         };
-        if let Some(most) = shortest.map(|foot| longest.min(foot.metres + SPARE_METRES)) {
-            for foot in self.nearest(at, Role::Road, most, self.rules.drops, is_wanted)? {
-                feet.push(foot);
-                feet.extend(self.ends_of_front(at, foot)?.into_iter().filter(|end| end.metres <= most));
-            }
-            feet.extend(self.at_walls(at, is_wanted)?);
-            feet.extend(self.to_cables(at, most, is_wanted)?);
+        let Some(most) = shortest.map(|foot| longest.min(foot.metres + SPARE_METRES)) else {
+            return Ok(Vec::new());
+        };
+        match self.within(at, most, is_wanted)? {
+            // A house in a closed yard is still to be served.
+            feet if feet.is_empty() && self.neighbours.is_some() => open.within(at, most, is_wanted),
+            feet => Ok(feet),
         }
+    }
+
+    fn within(self, at: &Place, most: f64, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
+        let mut feet = Vec::new();
+        for foot in self.nearest(at, Role::Road, most, self.rules.drops, is_wanted)? {
+            feet.push(foot);
+            feet.extend(self.ends_of_front(at, foot)?.into_iter().filter(|end| end.metres <= most));
+        }
+        feet.extend(self.at_walls(at, is_wanted)?);
+        feet.extend(self.to_cables(at, most, is_wanted)?);
         Ok(feet)
     }
 
@@ -168,7 +197,7 @@ impl Drops<'_> {
                     || (metres <= NEAR_METRES
                         && streets.feet(end, TOUCH_METRES, |piece| !is_drop(piece))?.is_empty()
                         && !self.places.around(end, metres)?.iter().any(is_nearer)
-                        && self.allows(at, foot)?);
+                        && self.ground_allows(at, foot)?);
             }
             own.extend(is_own.then_some(foot));
         }
@@ -192,7 +221,11 @@ impl Drops<'_> {
         let mut metres = FIRST_SEARCH_METRES;
         loop {
             match self.nearest(at, role, metres.min(most), 1, is_wanted)?.first() {
-                None if metres < most => metres *= 2.0,
+                None if metres < most
+                    && !(metres >= WIDE_SEARCH_METRES && self.is_enclosed(at, metres)?) =>
+                {
+                    metres *= 2.0
+                }
                 found => return Ok(found.copied()),
             }
         }
@@ -229,7 +262,8 @@ impl Drops<'_> {
             if !is_sequel {
                 if !self.allows(at, foot)? {
                     // The end of a barrier may only be where it was no longer drawn, so that is a last resort.
-                    let rounds_barrier = !self.ground.areas.blocks(at.drop_to(foot.spot.at))?;
+                    let rounds_barrier = !self.ground_allows(at, foot)?
+                        && !self.ground.areas.blocks(at.drop_to(foot.spot.at))?;
                     if (!rounds_barrier || (self.may_round && chosen.is_empty()))
                         && let Some(other) = self.aslant(at, foot, most)?.filter(|other| other.metres <= most)
                     {
@@ -273,21 +307,5 @@ impl Drops<'_> {
         };
         let is_beside = |other: &Foot| earth::is_within(other.spot.at, foot.spot.at, APART * foot.metres);
         !nearer.iter().rev().any(leads_here) && !chosen.iter().any(is_beside)
-    }
-
-    /// The nearest spot of a segment that is allowed, if its foot is not.
-    fn aslant(self, at: &Place, foot: Foot, most: f64) -> Result<Option<Foot>, Crowded> {
-        let ([from, _], ends) = (at.drop_to(foot.spot.at), self.streets.ends(foot.segment));
-        let in_sight = self.ground.in_sight(from, ends, foot.share, self.is_last_resort)?;
-        let in_sight = in_sight.map(|share| (share, at.metres(self.streets.spot(foot.segment, share).at)));
-        // Another corner of a building may have a clear way.
-        let mut others = Vec::from_iter(in_sight.into_iter().chain(at.approaches(ends, most)));
-        others.sort_by(|one, other| one.1.total_cmp(&other.1));
-        for other in others.into_iter().map(|other| self.streets.foot(foot.segment, other)) {
-            if self.allows(at, other)? {
-                return Ok(Some(other));
-            }
-        }
-        Ok(None)
     }
 }
