@@ -42,7 +42,7 @@ These were found by reading each reader for what it passes over. Each is now ref
 - A revenue with more decimals than the tariffs was rounded without a word, and a site with `serve` 0 was not counted.
 - `compare` took a cost that it could not read for 0, and a damaged line of a file's legend took its site off the plan.
 - The page ignored a second file that was chosen for one layer, and a peer ignored options that did not apply.
-- In Python, an edge that lacks the weight that the others have weighs 1, as in NetworkX. That now warns.
+- In Python, an edge that lacks the weight that the others have weighs 1, as in NetworkX. That now warns. Since 0.6 it is [refused](bugs/an-edge-with-no-weight-cost-one.md).
 
 An `.xlsx` brings two more ways to lose data. Its first sheet may be only half of the sites, so one of several must be named. A formula that
 was never worked out looks blank, and a blank revenue means "must be served", so it is refused.

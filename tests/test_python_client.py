@@ -123,8 +123,10 @@ def test_multigraphs_keep_their_keys_and_attributes():
         [("a", "b", "road", {"km": 5}), ("b", "a", "rail", {"km": 2}), ("b", "c"), ("c", "c")]
     )
     graph.nodes["b"]["people"] = 7
-    with pytest.warns(UserWarning, match="weigh 1"):
-        tree = gridwise.solve(graph, iter("aca"), weight="km")
+    with pytest.raises(ValueError, match="no 'km'.*none: 2"):
+        gridwise.solve(graph, "ac", weight="km")
+    graph.edges["b", "c", 0]["km"] = graph.edges["c", "c", 0]["km"] = 1
+    tree = gridwise.solve(graph, iter("aca"), weight="km")
     assert set(tree.edges) == {("a", "b", "rail"), ("b", "c", 0)}
     assert (tree.nodes["b"], tree.graph["cost"], graph.graph) == ({"people": 7}, 3, {})
 

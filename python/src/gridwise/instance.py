@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-import warnings
 from collections.abc import Hashable, Iterable, Mapping
 from typing import Any, Generic, NamedTuple, TypeVar
 
@@ -62,11 +61,9 @@ class Instance(Generic[Node]):
         optional = (node for node, prize in offered.items() if prize and node not in self._required)
         self._prizes = {node: offered[node] for node in sorted(optional, key=self.number)}
         weights, bare = self._least_weights()
-        self._notes = []
         if bare and is_stated:
             first = next((one, other) for one, other, data in graph.edges(data=True) if weight not in data)
-            self._notes.append(f"Edges with no {weight!r}, which weigh 1: {bare}, such as {first!r}.")
-            warnings.warn(self._notes[0], stacklevel=3)
+            raise ValueError(f"edge {first!r} has no {weight!r}, though others have. Give each edge its weight. Edges with none: {bare}")
 
         self.file = self._file(weights)
         name = "".join(each if each.isprintable() else " " for each in str(graph.name or "graph")[:50])
@@ -225,8 +222,6 @@ class Instance(Generic[Node]):
         )
         if answer["assurance"] == "plain":
             tree.graph["assurance"] = "plain"
-        if self._notes:
-            tree.graph["notes"] = " ".join(self._notes)
         if mended := answer["start"]:
             tree.graph["start"] = {key: mended[key] for key in ("missing_edges", "added_edges")}
         return tree

@@ -34,9 +34,8 @@ def solve(
 ) -> nx.Graph[Node]:
     """Returns a cheapest tree that joins the terminals.
 
-    It is called like `networkx.approximation.steiner_tree`: an edge without the `weight` attribute weighs 1
-    (with a warning, if others have it), multigraphs work, and the tree keeps its nodes' and edges' attributes. A weight of `inf` forbids an edge.
-    A `weight` that no edge has is an error, unless it is the default and the edges have no attributes at all.
+    It is called like `networkx.approximation.steiner_tree`: multigraphs work, and the tree keeps its nodes' and edges' attributes. A weight of `inf` forbids an edge.
+    An edge without the `weight` attribute is an error. Only if that is the default, and no edge has any attribute, do all weigh 1.
     With `weight=None` every edge weighs 1.
 
     An OSMnx graph is taken as it comes. Its streets work in both directions, and by default weigh their `length`.
