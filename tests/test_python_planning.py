@@ -77,10 +77,11 @@ def test_prizes_may_be_an_attribute_and_are_checked():
 def test_nothing_is_assumed_or_left_out_without_a_word():
     graph = nx.path_graph(4)
     nx.set_edge_attributes(graph, {(0, 1): 2, (2, 3): 9}, "weight")
-    with pytest.warns(UserWarning, match=r"weigh 1: 1, such as \(1, 2\)"):
-        tree = gridwise.solve(graph, [0], prizes={2: 4, 3: 0})
-    assert tree.graph["unserved"] == [3] and "weigh 1: 1" in tree.graph["notes"]
+    for call in (gridwise.solve, gridwise.Study):
+        with pytest.raises(ValueError, match=r"edge \(1, 2\) has no 'weight'"):
+            call(graph, [0], prizes={2: 4, 3: 0})
     graph.edges[1, 2]["weight"] = 1
+    assert gridwise.solve(graph, [0], prizes={2: 4, 3: 0}).graph["unserved"] == [3]
     with pytest.raises(ValueError, match="node 3 has the prize '1,200'"):
         gridwise.solve(graph, [0], prizes={3: "1,200"})
 
@@ -102,7 +103,8 @@ def test_a_study_of_a_graph_proves_what_each_change_costs(on, tmp_path):
     banned, forced = study.what_if(ban=[("a", "d")]), study.what_if("via e", force=[("e", "b")])
     assert (banned.cost_change, banned.proved, banned.tree.has_edge("a", "d")) == (1, True, False)
     assert (forced.cost_change, forced.revenue_won, forced.tree.size("weight")) == (11.5, 30, 73.5)
-    assert study.what_if(revenue_factor=2).sites_served == 4
+    richer = study.what_if(revenue_factor=2)
+    assert (richer.sites_served, richer.spent_change, richer.margin, richer.margin_change) == (4, 41.5, -13.5, 18.5)
     assert study.what_if(tariffs={("a", "d"): 2}, sites={"c": "skip"}).spent == 2
     with pytest.raises(gridwise.Infeasible, match="from 'd'"):
         study.what_if(ban=[("a", "d"), ("c", "d")])

@@ -52,6 +52,10 @@ class Plan:
     premises: int
     premises_served: int | None
     per_premise_served: Amount
+    # The revenue less the spend. Where a change moves the revenues, these say what it gains, and `cost_change` does not.
+    margin: Amount = None
+    spent_change: Amount = None
+    margin_change: Amount = None
 
 
 class Study:
@@ -228,6 +232,7 @@ class Study:
         # With --csv, two plans make a table too.
         *_, row = self._ask("compare", self._path(first, "json"), self._path(name, "json"), "--csv", Path(self._scratch.name, "table.csv"))
         figures = ["cost", "lower_bound", "spent", "per_site_served", "revenue_won", "revenue_forgone", "cost_change", "per_premise_served"]
+        figures += ["margin", "spent_change", "margin_change"]
         if self._unit.power and row.get("sites_served"):
             # The command keeps only the first decimals of an average. Each site of a graph is one premise.
             row["per_site_served"] = row["per_premise_served"] = Context(prec=17).divide(row["spent"], row["sites_served"])

@@ -79,14 +79,22 @@ fn tabulate(files: &[Opened], args: &Args) -> Result<()> {
             "warning: no {name}.stp that fits its answer is beside that or here, so its sites and its spend are blank"
         );
     }
-    let table = Figures::table(&plans);
+    let mut table = Figures::table(&plans);
     args.csv.iter().try_for_each(|path| formats::write_sheet(path, &table))?;
     args.plot
         .iter()
         .try_for_each(|path| output::write(path, |out| out.write_all(Figures::plot(&plans)?.as_bytes())))?;
     match args.json {
         true => Ok(table.rows.iter().try_for_each(|row| show::json(&row.fields))?),
-        false => Ok(show::layer::<10>(&table, 2)?),
+        false if table.rows.iter().all(|row| row.fields.text(&["margin_change"]).is_none()) => {
+            Ok(show::layer::<11>(&table, 2)?)
+        }
+        false => {
+            // It would read as a saving.
+            let others = table.rows.iter_mut().filter(|row| row.fields.flag("same_revenues") == Some(false));
+            others.for_each(|row| row.fields.remove("cost_change"));
+            Ok(show::layer::<13>(&table, 2)?)
+        }
     }
 }
 

@@ -159,9 +159,14 @@ impl Curve<'_> {
         let (status, words) = match (&totals, &least, most) {
             (_, None, None) => ("infeasible", format!("No plan meets {aim}, and that is proved.")),
             (None, ..) => ("unknown", format!("No plan was found for {aim}.")),
-            (Some(Skeleton { spend, premises, .. }), ..) => {
+            (Some(Skeleton { spend, premises, new_premises, .. }), ..) => {
+                let new = if new_premises < premises {
+                    format!(", {new_premises} of them new,")
+                } else {
+                    String::new()
+                };
                 let found = format!(
-                    "For {aim}, this plan serves {premises} of {} premises and spends {spend}.",
+                    "For {aim}, this plan serves {premises} of {} premises{new} and spends {spend}.",
                     self.premises
                 );
                 match (&least, most) {

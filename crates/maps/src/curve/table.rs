@@ -34,6 +34,7 @@ pub struct Point {
     /// As a share of all premises.
     pub coverage: Option<f64>,
     pub spend: Option<Decimal>,
+    /// Over the new premises.
     pub per_premise: Option<f64>,
     /// The sites' own, and not the price.
     pub revenue: Option<Decimal>,
@@ -44,6 +45,9 @@ pub struct Point {
     pub least_spend: Option<Decimal>,
     /// Of any plan within its budget.
     pub most_premises: Option<u64>,
+    /// Only if an earlier plan served some of the premises.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub new_premises: Option<u64>,
 }
 
 impl Curve<'_> {
@@ -58,12 +62,13 @@ impl Curve<'_> {
             coverage: tree.and_then(|tree| ratio(tree.premises as f64, self.premises, 1e4)),
             spend: tree.and_then(|tree| decimal(&tree.spend)),
             per_premise: tree
-                .and_then(|tree| ratio(float(&tree.spend), tree.premises, self.units().max(100.0))),
+                .and_then(|tree| ratio(float(&tree.spend), tree.new_premises, self.units().max(100.0))),
             revenue: tree.and_then(|tree| decimal(&tree.revenue)),
             price: None,
             sites: tree.map(|tree| tree.sites),
             least_spend: None,
             most_premises: None,
+            new_premises: tree.filter(|tree| tree.new_premises < tree.premises).map(|tree| tree.new_premises),
         }
     }
 

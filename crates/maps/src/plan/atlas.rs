@@ -209,10 +209,13 @@ impl Atlas {
             }
         }
         let mut roads = geojson::Geometry::new(geojson::GeometryValue::new_multi_line_string(lines));
-        if !self.banned.is_empty() {
-            roads.foreign_members =
-                Some(FromIterator::from_iter([("banned".into(), serde_json::json!(self.banned))]));
-        }
+        let forced = std::collections::BTreeSet::from_iter(self.forced.values().copied());
+        let forced =
+            Vec::from_iter(forced.into_iter().filter_map(|edge| Some(self.polyline(edge, self.ends(edge)?))));
+        let marked =
+            [("banned", &self.banned), ("forced", &forced)].into_iter().filter(|(_, own)| !own.is_empty());
+        roads.foreign_members =
+            Some(marked.map(|(name, own)| (name.into(), serde_json::json!(own))).collect());
         Ok(serde_json::to_writer(out, &roads)?)
     }
 }

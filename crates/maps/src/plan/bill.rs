@@ -1,7 +1,7 @@
 //! The bill of materials: metres times the rate for each row of tariffs, new and existing. What is spent is kept apart from
 //! revenue. It is added up from a plan's rows, so that anyone can do the same.
 
-use super::columns::{fee, to_centimetres};
+use super::columns::{WAS_SERVED, fee, to_centimetres};
 use super::items::{Item, Subtotal, amount};
 use crate::amounts::{decimal, float};
 use crate::parallel::{in_chunks, in_order};
@@ -49,7 +49,9 @@ pub struct Bill {
     pub(super) wanted: Count,
     left_out: Count,
     exchanges: usize,
-    /// Of the sites that have a revenue.
+    /// Those of the total that an earlier plan served. This one does not win them again.
+    pub(super) earlier: Takings,
+    /// Of the other sites that have a revenue.
     pub(super) won: Takings,
     pub(super) forgone: Takings,
     /// The answer's, if it has a price for each premise in place of the revenues.
@@ -79,7 +81,7 @@ pub(super) struct Part {
 
 #[derive(Default)]
 pub(super) struct Takings {
-    count: Count,
+    pub count: Count,
     pub revenue: Amount,
 }
 
@@ -102,6 +104,7 @@ struct Cables {
 struct Customer {
     status: Option<&'static str>,
     count: Count,
+    was_served: bool,
     fee: Option<Amount>,
     revenue: Option<Amount>,
     account: Account,
@@ -138,6 +141,7 @@ impl Customer {
                 .into_iter()
                 .find(|&own| status.as_deref() == Some(own)),
             count: Count { sites: usize::from(site.flag("source") != Some(true)), premises: premises(site) },
+            was_served: site.flag(WAS_SERVED) == Some(true),
             fee: fee(site),
             revenue: amount(site, "revenue"),
             account: Account::of(site),
@@ -200,10 +204,15 @@ impl Bill {
             .for_each(|(phase, own)| self.by_phase.entry(phase).or_default().spent.add_all(&own));
     }
 
-    fn add_site(&mut self, Customer { status, count, fee, revenue, account }: Customer) {
+    fn add_site(&mut self, Customer { status, count, was_served, fee, revenue, account }: Customer) {
         self.wanted.add(count);
         self.exchanges += 1 - count.sites;
         let takings = match status {
+            Some(SERVED) if was_served => {
+                self.spend(Account { phase: None, ..account }, &Item::default(), count);
+                self.earlier.count.add(count);
+                return revenue.iter().for_each(|revenue| self.earlier.revenue += revenue);
+            }
             Some(SERVED) => {
                 let fee = fee.map(|cost| Item { metres: 0.0, cost });
                 fee.iter().for_each(|fee| self.fees.add(fee, count));
@@ -243,7 +252,18 @@ impl Bill {
     }
 
     pub fn has_revenues(&self) -> bool {
-        self.won.count.sites + self.forgone.count.sites > 0 || self.won.revenue != Amount::default()
+        self.won.count.sites + self.forgone.count.sites > 0 || self.revenue() != Amount::default()
+    }
+
+    /// Of all that are served.
+    pub(super) fn revenue(&self) -> Amount {
+        [&self.won.revenue, &self.earlier.revenue].into_iter().sum()
+    }
+
+    /// Those that no earlier plan served.
+    pub(super) fn newly_served(&self) -> Count {
+        let (all, earlier) = (self.total.served, self.earlier.count);
+        Count { sites: all.sites - earlier.sites, premises: all.premises - earlier.premises }
     }
 
     /// Of the spend over so many: to hundredths, or to four digits if that is finer.
@@ -269,7 +289,11 @@ impl Bill {
             .has_premises()
             .then(|| format!(" That is {} of {} premises.", served.premises, wanted.premises));
         let (others, premises) = (others.collect::<String>(), premises.unwrap_or_default());
-        format!("{} of {} sites served{exchanges}{others}.{premises}", served.sites, wanted.sites)
+        let earlier = match self.earlier.count.sites {
+            0 => String::new(),
+            count => format!(" Sites that were served before: {count}."),
+        };
+        format!("{} of {} sites served{exchanges}{others}.{premises}{earlier}", served.sites, wanted.sites)
     }
 
     fn has_premises(&self) -> bool {
@@ -292,7 +316,7 @@ impl Bill {
     }
 
     fn rows(&self) -> Vec<Fields> {
-        let Part { spent, served } = &self.total;
+        let (spent, served) = (&self.total.spent, self.newly_served());
         let has_metres = spent.metres > 0.0 || self.items.keys().any(|heading| heading.rate.is_some());
         let priced = |fields: Fields, item: &Item| {
             let metres = has_metres.then(|| to_centimetres(item.metres));
@@ -311,6 +335,10 @@ impl Bill {
             rows.push(self.fees.served.onto(fields));
         }
         rows.push(part("total", &self.total));
+        if self.earlier.count.sites > 0 {
+            let revenue = decimal(&self.earlier.revenue).filter(|_| self.has_revenues());
+            rows.push(self.earlier.count.onto(row("served before")).with("revenue", revenue));
+        }
         let premises = self.has_premises().then_some(("per premise served", served.premises));
         for (class, count) in [("per site served", served.sites as u64)].into_iter().chain(premises) {
             let each = |cost| priced(row(class), &Item { metres: spent.metres / count as f64, cost });

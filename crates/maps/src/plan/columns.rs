@@ -53,8 +53,10 @@ pub const SITE_COLUMNS: &[&str] = &[
 ];
 /// Of a site.
 pub const FEE: &str = "connection_cost";
+/// Marks a site that an earlier plan served.
+pub const WAS_SERVED: &str = "was_served";
 /// Ours only in some plans, or a GIS's.
-const RESERVED: &[&str] = &["id", "fid", "geom", "change", "phase", "served_at", FEE, OF_ROAD];
+const RESERVED: &[&str] = &["id", "fid", "geom", "change", "phase", "served_at", WAS_SERVED, FEE, OF_ROAD];
 
 /// A plan of 0.3 has no fees and no shares, so a column of that name is the user's own.
 pub fn fee(site: &Fields) -> Option<Amount> {

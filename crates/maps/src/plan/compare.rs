@@ -2,10 +2,11 @@
 
 use super::bill::{self, Bill};
 use super::columns::{fee, to_centimetres};
-use super::drawing::{Drawing, is_drop};
+use super::drawing::Drawing;
 use super::figures::Difference;
 use super::items::Item;
-use super::twins::{self, Identity, SAME_METRES};
+use super::overlap::Overlap;
+use super::twins::{self, Identity};
 use crate::amounts::decimal;
 use crate::earth::{self, Position};
 use crate::join::Crowded;
@@ -39,6 +40,17 @@ struct Totals {
     own: [Item; 2],
 }
 
+impl Totals {
+    /// What is kept may have another price or class, or be surveyed anew. A rise in its cost is added, and a fall is dropped.
+    fn balance(&mut self) {
+        let [before, after] =
+            [0, 1].map(|side| [&self.all[side].cost, &self.own[1 - side].cost].into_iter().sum::<Amount>());
+        let change = after.change_from(&before);
+        let side = usize::from(!change.starts_with('-'));
+        self.own[side].cost += &Amount::parse(change.trim_start_matches('-')).unwrap_or_default();
+    }
+}
+
 pub struct Comparison {
     /// Each feature has a `change`: `added`, `dropped` or `kept`.
     pub cables: Layer,
@@ -59,18 +71,18 @@ impl Comparison {
         let has_sites = !a.sites.is_empty() && !b.sites.is_empty();
         let has_cables = !a.lacks_cables() && !b.lacks_cables();
         let served = [a, b].map(|plan| if has_sites { plan.served() } else { Vec::new() });
-        let cover = |plan: &Drawing| <[_; 2]>::from(rayon::join(|| plan.cover(false), || plan.cover(true)));
-        let ((has_twin, bills), covers) = rayon::join(
-            || rayon::join(|| have_twins(&served), || rayon::join(|| a.bill(), || b.bill())),
-            || rayon::join(|| cover(b), || cover(a)),
-        );
+        let (has_twin, bills) = rayon::join(|| have_twins(&served), || rayon::join(|| a.bill(), || b.bill()));
         let (has_twin, bills) = (has_twin?, <[_; 2]>::from(bills));
-        for (side, (plan, covers, change)) in
-            [(a, covers.0, "dropped"), (b, covers.1, "added")].into_iter().enumerate()
-        {
-            let split = |cable: &Row| {
+        let figures = [a.figures_by(&bills[0]), b.figures_by(&bills[1])];
+        let own_sites = [0, 1].map(|side| {
+            let own = served[side].iter().zip(&has_twin[side]).filter(|(_, is_kept)| !**is_kept);
+            own.filter_map(|(site, _)| twins::id(&site.fields)).collect()
+        });
+        let overlap = Overlap::new([&a.cables, &b.cables], &own_sites, figures[0].is_kin_of(&figures[1]));
+        for (side, (plan, change)) in [(a, "dropped"), (b, "added")].into_iter().enumerate() {
+            let split = |&(number, cable): &(usize, &Row)| {
                 let whole = Item { metres: earth::length(&cable.polyline), ..Item::of(&cable.fields) };
-                let parts = covers[usize::from(is_drop(cable))].split(&cable.polyline, SAME_METRES)?;
+                let parts = overlap.split(side, number, cable)?;
                 let parts = Vec::from_iter(parts.into_iter().map(|part| {
                     (
                         if part.polyline == cable.polyline {
@@ -84,8 +96,8 @@ impl Comparison {
                 Ok::<_, Crowded>((bill::class(&cable.fields), cable.fields.bytes(100), whole, parts))
             };
             let mut shown = Vec::new();
-            let compared = if has_cables { &plan.cables[..] } else { &[] };
-            for (cable, split) in compared.iter().zip(budget.map(compared, split)) {
+            let compared = Vec::from_iter(plan.cables.iter().enumerate().filter(|_| has_cables));
+            for (&(_, cable), split) in compared.iter().zip(budget.map(&compared, split)) {
                 let (class, bytes, whole, parts) = split?;
                 let totals = totals.entry(class).or_default();
                 totals.all[side].add(&whole);
@@ -112,9 +124,9 @@ impl Comparison {
                 polyline: site.polyline.clone(),
                 fields: site.fields.clone().with("change", if is_kept { "kept" } else { change }),
             }));
-            drop_aside(covers);
         }
-        let difference = b.figures_by(&bills[1]).difference_from(&a.figures_by(&bills[0]));
+        drop_aside(overlap);
+        let difference = figures[1].difference_from(&figures[0]);
         if has_sites && bills.iter().any(|bill| bill.fees.served.sites > 0) {
             let fees = totals.entry(bill::CONNECTION.into()).or_default();
             fees.all = bills.each_ref().map(|bill| bill.fees.spent.clone());
@@ -202,7 +214,8 @@ fn table(
     has_total: bool,
 ) -> Layer {
     let mut total = Totals::default();
-    for (_, class) in &classes {
+    for (_, class) in &mut classes {
+        class.balance();
         total
             .all
             .iter_mut()
@@ -211,7 +224,11 @@ fn table(
             .for_each(|(sum, item)| sum.add(item));
     }
     classes.push(("total".into(), total));
-    classes.extend(forgone.map(|all| ("revenue forgone".into(), Totals { all, ..Totals::default() })));
+    if let Some(all) = forgone {
+        let mut forgone = Totals { all, ..Totals::default() };
+        forgone.balance();
+        classes.push(("revenue forgone".into(), forgone));
+    }
     let row = |(class, Totals { all: [a, b], own: [dropped, added] })| {
         let [has_a, has_b] = have_plans.map(|has_plan| has_plan && (has_total || class != "total"));
         let (mut fields, has_both) = (Fields::default().with("class", class), has_a && has_b);

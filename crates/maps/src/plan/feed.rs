@@ -16,6 +16,8 @@ pub struct Stop<'a> {
     pub vertex: Option<u32>,
     pub premises: u64,
     pub is_source: bool,
+    /// By an earlier plan.
+    pub was_served: bool,
     /// The fixed cost of its connection.
     pub fee: Option<&'a Amount>,
 }

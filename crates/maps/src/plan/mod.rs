@@ -16,6 +16,7 @@ mod items;
 mod layers;
 pub(crate) mod order;
 mod outliers;
+mod overlap;
 mod phases;
 mod reading;
 mod routing;

@@ -1,7 +1,7 @@
 //! The rows of a plan's cables and sites.
 
 use super::atlas::{Atlas, Laid, Town};
-use super::columns::{FEE, to_centimetres, with_all, with_its_sites};
+use super::columns::{FEE, WAS_SERVED, to_centimetres, with_all, with_its_sites};
 use super::feed::{Feed, Stop};
 use super::runs::{self, Run};
 use super::{bill, phases, shares};
@@ -32,6 +32,7 @@ impl Atlas {
             vertex: served(site.vertex),
             premises: site.premises().into(),
             is_source: site.is_source,
+            was_served: site.is_connected,
             fee: site.fee.as_ref(),
         });
         let towns = self.towns.iter().map(|(&vertex, town)| Stop {
@@ -39,6 +40,7 @@ impl Atlas {
             vertex: served(Some(vertex)).filter(|_| town.serve),
             premises: town.premises().into(),
             is_source: town.is_source,
+            was_served: false,
             fee: None,
         });
         if self.is_of_roads() { sites.collect() } else { towns.collect() }
@@ -157,7 +159,8 @@ fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
         .with("revenue", site.revenue.as_ref().and_then(decimal))
         .with("source", site.is_source.then_some(true))
         .with("required", site.is_required.then_some(true))
-        .with("premises", site.premises());
+        .with("premises", site.premises())
+        .with(WAS_SERVED, (site.is_connected && !site.is_source).then_some(true));
     let fields = with_its_sites(with_all(fields, of_tree), &site.attributes.fields());
     Row { polyline: site.at.into_iter().collect(), fields: fields.tight() }
 }

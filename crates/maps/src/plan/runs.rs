@@ -6,8 +6,9 @@ use super::audit::Audit;
 use super::columns::{to_centimetres, with_all, with_its_roads};
 use super::ends::Ends;
 use super::feed::{Feed, Node};
-use crate::amounts::decimal;
+use crate::amounts::{decimal, float};
 use crate::earth::{self, Plane, Position};
+use crate::hashing::HashMap;
 use crate::join::TOUCH_METRES;
 use crate::model::legend::Stretch;
 use crate::price::quote::Quote;
@@ -68,6 +69,7 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
     let mut drafts = Vec::from_par_iter(
         chains(atlas, feed, &roads).into_par_iter().filter_map(|nodes| draw(atlas, feed, nodes)),
     );
+    absorb_specks(feed, &roads, &mut drafts);
     drafts.par_sort_by_cached_key(|draft| {
         draft.nodes.iter().map(|&node| feed.nodes[node].parent.map(|up| up.1)).min()
     });
@@ -206,6 +208,33 @@ fn draw(atlas: &Atlas, feed: &Feed, nodes: Vec<usize>) -> Option<Draft> {
         (cost != Amount::default()).then(|| polyline.push(polyline[0]))?;
     }
     Some(Draft { nodes, polyline, cost })
+}
+
+/// Between two drops there may be a centimetre of road whose ends are rounded to one spot. It is no line that a GIS could
+/// hold, so a run that it touches bears its cost: one of its own kind, or else any that is new.
+fn absorb_specks(feed: &Feed, roads: &[Option<&Road>], drafts: &mut Vec<Draft>) {
+    let kind = |draft: &Draft| roads[draft.nodes[0]].map(|road| &road.kind);
+    let is_speck = |draft: &Draft| {
+        let most = kind(draft).and_then(|kind| kind.quote.rate).map(|rate| rate * TOUCH_METRES);
+        draft.polyline.iter().all(|&at| at == draft.polyline[0]) && Some(float(&draft.cost)) <= most
+    };
+    let specks = Vec::from_iter(drafts.extract_if(.., |draft| is_speck(draft)));
+    let mut touching = HashMap::<_, Vec<usize>>::default();
+    let spot = |draft: &Draft, at| (feed.nodes[draft.nodes[0]].root, earth::key(at));
+    touching.extend(specks.iter().map(|speck| (spot(speck, speck.polyline[0]), Vec::new())));
+    for (number, draft) in drafts.iter().enumerate().filter(|_| !specks.is_empty()) {
+        for &end in draft.polyline.first().into_iter().chain(draft.polyline.last()) {
+            touching.get_mut(&spot(draft, end)).into_iter().for_each(|own| own.push(number));
+        }
+    }
+    for speck in specks {
+        let others = || touching[&spot(&speck, speck.polyline[0])].iter().copied();
+        let is_new = |&other: &usize| kind(&drafts[other]).is_some_and(|own| own.quote.rate > Some(0.0));
+        match others().find(|&other| kind(&drafts[other]) == kind(&speck)).or_else(|| others().find(is_new)) {
+            Some(other) => drafts[other].cost += &speck.cost,
+            None => drafts.push(speck),
+        }
+    }
 }
 
 /// Where the roads of a run differ, their values are listed with semicolons, as in OpenStreetMap. An empty one stands for

@@ -19,6 +19,8 @@ pub struct Skeleton {
     pub revenue: Amount,
     pub sites: usize,
     pub premises: u64,
+    /// Those that no earlier plan served. The revenue is theirs alone.
+    pub new_premises: u64,
 }
 
 /// A vertex, with the edge that feeds it.
@@ -68,7 +70,10 @@ impl Atlas {
             let Some(node) = feed.node_of(stop) else { continue };
             skeleton.joints[node].premises += stop.premises;
             skeleton.joints[node].cost += stop.fee.map_or(0.0, float);
-            revenue.iter().for_each(|revenue| skeleton.revenue += revenue);
+            if !stop.was_served {
+                revenue.iter().for_each(|revenue| skeleton.revenue += revenue);
+                skeleton.new_premises += stop.premises;
+            }
             skeleton.sites += usize::from(!stop.is_source);
             skeleton.premises += stop.premises;
         }
@@ -117,6 +122,7 @@ impl Plan {
     pub(crate) fn totals(&self) -> Skeleton {
         let (total, revenue) = (&self.bill.total, self.bill.won.revenue.clone());
         let (sites, premises) = (total.served.sites, total.served.premises);
-        Skeleton { joints: Vec::new(), spend: total.spent.cost.clone(), revenue, sites, premises }
+        let (spend, new_premises) = (total.spent.cost.clone(), self.bill.newly_served().premises);
+        Skeleton { joints: Vec::new(), spend, revenue, sites, premises, new_premises }
     }
 }

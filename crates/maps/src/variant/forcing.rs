@@ -43,6 +43,7 @@ pub fn force_and_ban(
     let leads_to_one = |&edge: &usize| tips.contains(&draft.edges[edge].ends[1]) && !routes.is_route(edge);
     let in_reach = Vec::from_iter((0..draft.edges.len()).filter(leads_to_one));
     let is_drop = Vec::from_iter((0..draft.edges.len()).map(|edge| routes.is_drop(edge)));
+    let is_of_roads = routes.is_of_roads;
     let held = draft
         .legend
         .iter()
@@ -52,8 +53,15 @@ pub fn force_and_ban(
         banned.extend(hold(draft, edge, &is_drop));
     }
     if let Some(&edge) = banned.iter().find(|edge| forced.contains(edge) || held.contains(edge)) {
-        let [from, to] = draft.edges[edge].ends.map(|end| draft.name(end));
-        return Err(ImportError(format!("the route from {from} to {to} is both forced and ruled out")));
+        let ends = draft.edges[edge].ends;
+        let route = match ends.map(|end| draft.positions[end]) {
+            [Some(from), Some(to)] if is_of_roads => {
+                let [longitude, latitude] = earth::between([from, to], 0.5);
+                format!("at {latitude:.5},{longitude:.5}")
+            }
+            _ => format!("from {} to {}", draft.name(ends[0]), draft.name(ends[1])),
+        };
+        return Err(ImportError(format!("the route {route} is both forced and ruled out")));
     }
     draft.legend.extend(marks);
     banned.extend(in_reach);

@@ -53,10 +53,11 @@ pub fn write(draft: &mut Draft, lineage: Lineage, origin: &str, words: &str, los
     let is_priced = draft.legend.iter().any(|entry| matches!(entry, Entry::Priced(_)));
     let has_revenues = !is_priced && draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
     let is_forgone = |entry: &Entry| matches!(entry, Entry::Note(note) if note == FORGONE_NOTE);
-    draft.legend.retain(|entry| has_revenues || !is_forgone(entry));
-    let forgone = (has_revenues && !draft.legend.iter().any(is_forgone)).then(|| FORGONE_NOTE.to_owned());
+    draft.legend.retain(|entry| !is_forgone(entry));
+    // A list of jobs has room for only the first notes, and must say what a cost is.
+    let forgone = has_revenues.then(|| FORGONE_NOTE.to_owned());
     let notes = [format!("{VARIANT}{origin}`: {words}.")].into_iter();
-    let notes = notes.chain(loss).chain(forgone).chain(is_priced.then(|| PRICED.into()));
+    let notes = notes.chain(forgone).chain(is_priced.then(|| PRICED.into())).chain(loss);
     let Lineage { variant_of, trend, has_new_rules, .. } = lineage;
     let others = [(trend != 0).then_some(Entry::Trend(trend)), has_new_rules.then_some(Entry::NewRules)];
     let lineage = [Entry::VariantOf(variant_of)].into_iter().chain(others.into_iter().flatten());

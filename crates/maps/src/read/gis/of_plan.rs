@@ -63,7 +63,15 @@ pub fn strip_plan(fields: &mut Fields) {
         // Before 0.4 these could only be its road's or its site's.
         let of_tree: &[_] = match [PREMISES_BEYOND, &["premises"]].map(|mark| fields.text(mark).is_some()) {
             [true, _] => OF_CABLES,
-            [_, true] => &["exchange", "route_metres", "cost_share", "served_at", "connection_cost", "phase"],
+            [_, true] => &[
+                "exchange",
+                "route_metres",
+                "cost_share",
+                "served_at",
+                "was_served",
+                "connection_cost",
+                "phase",
+            ],
             _ => &[],
         };
         OF_ALL.iter().chain(of_tree).for_each(|name| fields.remove(name));

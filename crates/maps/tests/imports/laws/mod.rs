@@ -4,6 +4,7 @@ mod built;
 mod changes;
 mod drops;
 mod figures;
+mod neighbours;
 mod quarters;
 mod routes;
 mod targets;
