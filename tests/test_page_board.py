@@ -106,6 +106,11 @@ def test_a_curve_gives_the_plans_for_a_coverage_and_a_budget(page, lab):
     page.click("[name=trace]")
     expect(verdict).to_contain_text("serves 5 premises and spends 100. A better one may exist, but none serves more than 7.")
     assert len(lab.jobs()) <= len(solves) + 1
+    lab.run("forget", solves[2])
+    page.click("#show-target")
+    expect(page.locator("#bill tr.total")).to_have_text(re.compile(r"100(\.00)?$"))
+    page.click("#show-variants")
+    expect(page.locator("#variants-priced")).to_contain_text("a price for each premise")
 
 
 def test_existing_cable_comes_from_several_files(page):

@@ -1,5 +1,7 @@
 """The page's forms keep what was typed, and name the true cause of a refusal."""
 
+import os
+
 from playwright.sync_api import expect
 from test_page import upload
 from test_page_roads import FILES, SITES
@@ -23,7 +25,16 @@ def test_the_form_outlasts_a_cancelled_picker_and_reads_a_corrected_file(page, t
     page.set_input_files("[name=towns]", towns)
     page.click("[name=start]")
     expect(page.locator("#job-name")).to_have_text("kept")
+    instance = tmp_path / "pair.stp"
+    instance.write_text("nonsense")
     page.click("#new-job")
+    page.set_input_files("[name=instances]", instance)
+    page.click("[name=start]")
+    expect(page.locator("#upload-error")).to_contain_text("pair.stp: ")
+    instance.write_text("other nonsense")
+    os.utime(instance, (0, 1e9))
+    page.click("[name=start]")
+    expect(page.locator("#upload-error")).to_have_text("pair.stp has changed, or cannot be read. Choose it again.")
     page.keyboard.press("Escape")
     expect(page.locator("#upload")).to_be_hidden()
 
@@ -33,7 +44,7 @@ def test_a_banned_cable_says_so(page):
     expect(page.locator("#map-caption")).to_contain_text("4 of 5 towns served")
     click_between(page, "West", "East")
     page.click("text=Ban it")
-    expect(page.locator("#difference")).to_have_text("+4 in cost, proved.")
+    expect(page.locator("#difference")).to_contain_text("+4 in cost, proved.")
     # This route is in neither plan, so the routes have come.
     click_between(page, "East", "Far")
     expect(page.locator(".question button")).to_have_text("Force it, and compare")

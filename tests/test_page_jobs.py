@@ -5,7 +5,7 @@ import re
 import signal
 
 import pytest
-from conftest import eventually
+from conftest import eventually, gridwise
 from playwright.sync_api import expect
 from test_page import ENDLESS, upload
 from test_page_roads import FILES, SITES
@@ -35,14 +35,22 @@ def test_a_resumed_job_links_to_its_successor_and_is_not_offered_again(page, lab
     expect(page.locator("#jobs a").last).to_contain_text("resumed")
     page.click("#successor a")
     expect(page.locator("#job-id")).to_have_text(successor)
+    lab.run("cancel", successor)
+    lab.run("forget", successor)
+    show(page, job)
+    expect(page.locator("#lost-successor")).to_contain_text("download its instance")
+    expect(page.locator("#resume")).to_be_hidden()
 
 
 def test_the_red_bar_names_a_dead_machine(page, lab):
     upload(page, **FILES, sites=("q1.csv", SITES))
     expect(page.locator("#job-status")).to_have_text("Optimal")
     [machine] = json.loads(lab.request("/v1/fleet"))["sites"][2]["peers"]
+    page.evaluate("""() => new MutationObserver(() => (window.said += alarm.textContent))
+        .observe(alarm, {subtree: true, childList: true, characterData: true})""")
     lab.signal(signal.SIGKILL, 2)
     expect(page.locator("#alarm")).to_have_text(f"Dead or out of reach: {machine['address']} in site c.")
+    assert "cannot take jobs" not in page.evaluate("said")
     expect(page.locator("#alarm")).to_be_in_viewport()
 
 
@@ -64,6 +72,16 @@ def test_the_form_says_which_files_became_jobs_and_keeps_only_the_others(page, l
     page.click("#new-job")
     assert page.eval_on_selector("[name=instances]", chosen) == []
     assert [page.text_content(part) for part in ["#upload-error", "#upload-done"]] == ["", ""]
+
+    files = [("bad.stp", b"nonsense"), *((f"{number}.stp", PAIR) for number in range(12))]
+    page.set_viewport_size({"width": 1440, "height": 400})
+    page.fill("[name=job_name]", "q3")
+    page.set_input_files("[name=instances]", [{"name": name, "mimeType": "text/plain", "buffer": text} for name, text in files])
+    page.click("[name=start]")
+    expect(page.locator("#upload-error")).to_contain_text("bad.stp: ")
+    for part in ["#upload-error", "[name=start]", "#upload [name=close]"]:
+        expect(page.locator(part)).to_be_in_viewport()
+    assert [job["name"] for job in lab.jobs()][2:] == [f"q3: {number}" for number in range(12)]
 
 
 @pytest.mark.parametrize("dialog", ["upload", "again"])
@@ -97,6 +115,25 @@ def test_the_cost_says_what_is_forgone_and_money_has_even_decimals(page, lab):
     show(page, json.loads(lab.request("/v1/jobs?name=pair", PAIR))["job"])
     expect(page.locator("#jobs small:nth-of-type(1)")).to_have_text(["5.00", "47.50 with revenue forgone"])
     expect(page.locator("#cost-parts")).to_be_hidden()
+
+
+def test_only_what_a_user_may_do_is_offered_and_a_phone_has_room_for_it(page, lab, tmp_path):
+    upload(page, **FILES, sites=("q1.csv", SITES))
+    expect(page.locator("#map-key")).to_contain_text("cable")
+    plan, search = page.inner_text("#job-id"), json.loads(lab.request("/v1/jobs?name=long", ENDLESS))["job"]
+    page.set_viewport_size({"width": 320, "height": 600})
+    eventually(lambda: page.evaluate("document.documentElement.scrollWidth") <= 320)
+    for role, offered in [("reader", []), ("planner", ["#new-job", "#run-again", "#show-curve"])]:
+        gridwise("user", "add", role, "--role", role, "--keys", lab.client.parent, "-o", tmp_path / f"{role}.toml")
+        page.click("#sign-out")
+        expect(page.locator("#sign-in")).to_be_visible()
+        page.set_input_files("#credential-file", tmp_path / f"{role}.toml")
+        show(page, plan)
+        expect(page.locator("#map-key")).to_contain_text("cable")
+        assert [part for part in ["#new-job", "#run-again", "#show-curve", "#delete"] if page.is_visible(part)] == offered
+        show(page, search)
+        expect(page.locator("#job-status")).to_have_text("Searching")
+        assert not page.is_visible("#cancel") and not page.is_visible("#priority")
 
 
 def test_complaints_name_the_fields_and_no_flags(page):

@@ -26,7 +26,10 @@ const priority = find("#set-priority");
 /** The job and the priority that the control was last set from. An answer that repeats them leaves a choice alone. */
 let shownPriority = null;
 
-export const complain = (error) => write(find("#job-error"), `That failed: ${error.message}.`);
+export const explain = ({ message }) =>
+  target && message.includes("is forgotten") ? "one of the curve's solves was deleted. Solve it again under “Coverage and budget…”" : message;
+
+export const complain = (error) => write(find("#job-error"), `That failed: ${explain(error)}.`);
 
 function showLink(line, job) {
   line.hidden = !job;
@@ -41,10 +44,10 @@ export function offerActions(job, jobs) {
   showLink(find("#predecessor"), jobs.find((other) => other.job === job.resumes));
   const hasProof = answer?.assurance === "certify" && ["optimal", "optimal_rounded"].includes(answer.status);
   find("[data-download=proof]").hidden = !hasProof;
-  find("#resume").hidden = !!successor || !["cancelled", "time_limit", "failed"].includes(answer?.status);
-  find("#cancel").hidden = !format.isSearching(answer);
+  find("#lost-successor").hidden = !job.lost_successor || !!successor;
+  find("#resume").hidden = !job.is_yours || !!successor || job.lost_successor || !["cancelled", "time_limit", "failed"].includes(answer?.status);
+  find("#cancel").hidden = find("#priority").hidden = !job.is_yours || !format.isSearching(answer);
   find("#delete").hidden = !format.hasEnded(answer);
-  find("#priority").hidden = !format.isSearching(answer);
   if (shownPriority !== `${job.job} ${answer?.priority}`) priority.value = answer?.priority ?? 0;
   shownPriority = `${job.job} ${answer?.priority}`;
 }

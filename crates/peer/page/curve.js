@@ -3,7 +3,7 @@
 import { element, find, save, write } from "./dom.js";
 import { amount, money, number } from "./format.js";
 import { showTarget } from "./reading.js";
-import { cancelTrials, trace } from "./trials.js";
+import { cancelTrials, lacksTrials, trace } from "./trials.js";
 
 const STATUSES = { optimal: "Optimal", feasible: "Meets the target", infeasible: "No plan", unknown: "None found" };
 const AMOUNTS = { spend: "Spend", per_premise: "Per premise", revenue: "Revenue", price: "Best if a premise is worth" };
@@ -69,21 +69,25 @@ function draw({ points, plot }) {
 
 const complain = (error) => write(find("#curve-error"), `That failed: ${error.message}.`);
 
-form.onsubmit = async (event) => {
-  event.preventDefault();
+async function solve(aim) {
   clear();
   setTracing(new AbortController());
-  const [{ signal }, kind] = [tracing, fields.aim.value];
-  const aim = kind ? { [kind]: fields.amount.value + (kind === "coverage" ? "%" : "") } : {};
+  const { signal } = tracing;
   try {
     const traced = await trace(subject, aim, signal, (words) => signal.aborted || write(find("#curve-progress"), words));
     signal.throwIfAborted();
-    latest = traced;
+    latest = { ...traced, aim };
     draw(latest.curve);
   } catch (error) {
     if (!signal.aborted) complain(error);
   }
   if (!signal.aborted) setTracing(null);
+}
+
+form.onsubmit = (event) => {
+  event.preventDefault();
+  const kind = fields.aim.value;
+  solve(kind ? { [kind]: fields.amount.value + (kind === "coverage" ? "%" : "") } : {});
 };
 fields.aim.onchange = () => {
   const isCoverage = fields.aim.value === "coverage";
@@ -102,7 +106,10 @@ find("#show-curve").onclick = () => {
   subject = chosen;
   dialog.showModal();
 };
-find("#show-target").onclick = () => {
+find("#show-target").onclick = async () => {
+  const { aim } = latest;
+  if (await lacksTrials(subject)) await solve(aim);
+  if (!latest || !dialog.open) return;
   dialog.close();
   showTarget({ words: latest.curve.points.at(-1).target, query: latest.query });
 };

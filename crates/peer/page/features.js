@@ -80,6 +80,7 @@ export function figures(properties) {
   const rows = [
     row("Id", !!facts.name && facts.name !== id && id),
     row("Status", facts.source === true ? "exchange" : (SITE_STATUSES[facts.status] ?? facts.status)),
+    row("Served before", facts.was_served, () => "yes"),
     row("Premises", facts.premises, number),
     row("Cost per premise", costPerPremise(facts), roughly),
     row("Share of the cost", facts.cost_share, amount),

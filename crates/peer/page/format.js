@@ -68,7 +68,7 @@ export function submission({ submitted, owner }) {
 export const countsForgone = (answer) => !!answer?.notes?.some((note) => note.startsWith("The cost includes the revenue"));
 
 /** Of one of a curve's solves. */
-export const pricingNote = (answer) => answer?.notes?.find((note) => note.startsWith("The cost includes a price"));
+export const pricingNote = (answer) => answer?.notes?.find((note) => note.includes("The cost includes a price"));
 
 export const count = (amount, noun) => `${number(amount)} ${noun}${amount === 1 ? "" : "s"}`;
 

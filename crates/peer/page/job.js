@@ -1,6 +1,6 @@
 // The chosen job: its figures, its chart and its map.
 
-import { complain, offerActions } from "./actions.js";
+import { complain, explain, offerActions } from "./actions.js";
 import * as api from "./api.js";
 import { loadLayer } from "./background.js";
 import { showTimeline } from "./chart.js";
@@ -35,9 +35,9 @@ let changes = null;
 let compared = [];
 /** What the table was last drawn from. */
 let tabled = null;
-/** Whether a variant has yet to be set beside the job that it was made of. */
-let awaitsParent = false;
-/** The id of that job, once it is known. */
+/** Whether a variant is set beside its original, as it is until the user chooses another job. */
+let followsParent = false;
+/** The id of the job with the best answer to that, once it is known. */
 let parent = null;
 let others = [];
 
@@ -59,8 +59,8 @@ const followPlan = follower(
   },
   (error) => {
     if (rejectDetail(error)) return showTable();
-    planFault = error.message;
-    explainNoPlan(`No map: ${error.message}.`);
+    planFault = explain(error);
+    explainNoPlan(`No map: ${planFault}.`);
     showTable();
   },
 );
@@ -102,8 +102,11 @@ const followChanges = follower(
   },
 );
 const followParent = follower(
-  (job) => findParent(shown, plan, others),
-  (found) => (parent = found),
+  (job) => findParent(shown, plan, others, parents.get(job)),
+  (found) => {
+    parent = found;
+    compare();
+  },
   () => {},
 );
 
@@ -159,9 +162,8 @@ function showTable() {
 
 /** The choice stays with its job as the list changes. */
 function offerComparisons(own) {
-  const wanted = awaitsParent && (parents.get(own.job) ?? parent);
+  const wanted = followsParent && (parent ?? parents.get(own.job));
   const isThere = others.some(({ job, answer }) => job === wanted && answer?.cost != null);
-  if (isThere) awaitsParent = false;
   const chosen = isThere ? wanted : compareWith.value;
   const choices = [{ job: "", name: "No other job" }, ...others.filter((job) => job.answer?.cost != null)];
   mirror(
@@ -201,7 +203,7 @@ export function showJob(job, jobs, absence) {
     resetReading();
     forgetPlan();
     showTimeline([]);
-    [compareWith.value, awaitsParent, parent] = ["", true, null];
+    [compareWith.value, followsParent, parent] = ["", true, null];
   }
   [shown, others] = [job, jobs.filter((other) => other !== job)];
   if (changes && isOvertaken()) setChanges(null);
@@ -227,7 +229,7 @@ function followLayers() {
   const wantsReport = find("#outliers").open || (plan.isOfRoads && wantsFindings.checked);
   followFindings(job, wantsReport && `${planSource} at ${plan.cost}`, "");
   if (!plan.geographic) return;
-  if (awaitsParent && plan.variant_of && !target) followParent(job, "", relatives(shown, others).map((other) => other.job));
+  if (followsParent && plan.variant_of && !target) followParent(job, "", relatives(shown, others).map((other) => `${other.job} ${state(other)}`));
   followRoads(job, "", "");
 }
 
@@ -240,7 +242,7 @@ function compare() {
 }
 
 compareWith.onchange = () => {
-  awaitsParent = false;
+  followsParent = false;
   compare();
 };
 

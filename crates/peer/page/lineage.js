@@ -23,20 +23,25 @@ export function relatives(job, jobs) {
   return jobs.filter((each) => each.answer?.cost != null && name(each) === name(job));
 }
 
-/** The id of a job whose instance this plan's was made of, a proved one if there is any. */
-export async function findParent(job, plan, jobs) {
+const isProved = (job) => job.answer.status === "optimal";
+
+/** For answers to one instance, the best first. A job that was stopped may have been resumed. */
+const better = (one, other) => isProved(other) - isProved(one) || Number(one.answer.cost) - Number(other.answer.cost);
+
+/** The id of the job with the best answer to the instance that this plan's was made of. Of equals, that is `likeliest`. */
+export async function findParent(job, plan, jobs, likeliest) {
   const ancestors = plan.variant_of.split(" ");
-  const rank = (each) => 2 * (!origin(each) !== (ancestors.length === 1)) + (each.answer.status !== "optimal");
-  for (const each of relatives(job, jobs).toSorted((one, other) => rank(one) - rank(other))) {
+  const isUnlikely = (each) => !origin(each) !== (ancestors.length === 1);
+  const order = (one, other) =>
+    isUnlikely(one) - isUnlikely(other) || better(one, other) || (other.job === likeliest) - (one.job === likeliest);
+  for (const each of relatives(job, jobs).toSorted(order)) {
     if ((await hashesOf(each))[0] === ancestors[0]) return each.job;
   }
   return null;
 }
 
-/** The same jobs, with the best answer to the first one's instance in front. A job that was stopped may have been resumed. */
+/** The same jobs, with the best answer to the first one's instance in front. */
 export async function withBestFirst(jobs) {
-  const isProved = (job) => job.answer.status === "optimal";
-  const better = (one, other) => isProved(other) - isProved(one) || Number(one.answer.cost) - Number(other.answer.cost);
   for (const each of relatives(jobs[0], jobs).toSorted(better)) {
     if (each === jobs[0]) break;
     if ((await hashesOf(each))[0] === (await hashesOf(jobs[0]))[0]) return [each, ...jobs.filter((job) => job !== each)];

@@ -39,8 +39,8 @@ const inDoubt = ({ message }) => ({
 });
 
 /** Another peer is of use only if this one is in trouble. */
-function soundAlarm(trouble, dead) {
-  const text = [trouble, dead].filter(Boolean).join(" ");
+function soundAlarm(trouble, ...remarks) {
+  const text = [trouble, ...remarks].filter(Boolean).join(" ");
   write(find("#alarm-text"), text);
   offerOtherPeers(trouble ? overview?.fleet : null);
   find("#alarm").hidden = !text;
@@ -89,8 +89,9 @@ async function poll() {
     return soundAlarm(null);
   }
   heardAt = new Date();
+  if (overview.role) document.body.dataset.role = overview.role;
   showSignedIn(true);
-  soundAlarm(trouble(overview), nameTheDead(overview.fleet));
+  soundAlarm(trouble(overview), nameTheDead(overview.fleet), overview.caution && `Beware: ${overview.caution}.`);
   render();
 }
 

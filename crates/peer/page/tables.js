@@ -75,17 +75,21 @@ export function showChanges({ table, added_sites, dropped_sites, difference }) {
   find("#show-ledger").hidden = true;
   find("#ledger").close();
   const amount = money(table.map((row) => row.cost_change));
-  const rows = table.map((row) => [
+  const rows = table.filter((row) => difference.same_revenues || row.class !== "revenue forgone").map((row) => [
     row.class,
     ...[row.added_metres, row.dropped_metres].map((value) => (row.class === "revenue forgone" ? "" : metres(value))),
     signed(row.cost_change, amount),
   ]);
   const remark = `${count(added_sites.length, "site")} added, ${number(dropped_sites.length)} dropped.`;
   showTable(["Class", "Added m", "Dropped m", "Cost"], rows, remark);
-  const { cost_change, least, most, proved, doubt } = difference;
-  const change = (value) => signed(value, money([cost_change, least, most]));
-  const range = least != null && most != null ? `. The optima differ by ${change(least)} to ${change(most)}` : "";
+  const { cost_change, least, most, spent_change, margin_change, same_revenues, proved, doubt } = difference;
+  const change = (value) => signed(value, money([cost_change, least, most, spent_change, margin_change]));
+  const range = same_revenues && least != null && most != null ? `. The optima differ by ${change(least)} to ${change(most)}` : "";
   const hedge = doubt ? `unproved: ${doubt}` : `unproved${range}`;
-  const words = cost_change != null && `${change(cost_change)} in cost, ${proved ? "proved" : hedge}.`;
-  write(find("#difference"), words || "");
+  // With other revenues, a lower cost may only forgo less.
+  const parts = [
+    margin_change != null && `${change(spent_change)} in spend, ${change(margin_change)} in margin`,
+    cost_change != null && same_revenues && `${change(cost_change)} in cost`,
+  ].filter(Boolean);
+  write(find("#difference"), parts.length ? `${parts.join(", ")}, ${proved ? "proved" : hedge}.` : "");
 }

@@ -4,6 +4,7 @@ const API = new URL("v1/", import.meta.url);
 const EXACT_KEYS = new Set([
   ...["cost", "lower_bound", "cost_change", "cost_share", "connection_cost", "rate", "rounding"],
   ...["spent", "per_site_served", "revenue", "revenue_won", "revenue_forgone", "spend", "least_spend", "price"],
+  ...["margin", "margin_change", "spent_change"],
 ]);
 const USUAL_SECONDS = 120;
 const RACE_AFTER_SECONDS = 20;

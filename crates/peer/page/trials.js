@@ -47,6 +47,12 @@ export async function trace(job, aim, signal, report) {
   }
 }
 
+/** Whether one has been deleted, so that the curve must be traced again. */
+export async function lacksTrials(job) {
+  const listed = await api.json("jobs").catch(() => null);
+  return !!listed && trialsOf(job).some((trial) => !listed.jobs.some((each) => each.job === trial));
+}
+
 /** Those that have ended stay as they are. */
 export async function cancelTrials(job) {
   for (const trial of trialsOf(job)) {

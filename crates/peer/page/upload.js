@@ -17,8 +17,12 @@ export const remarks = new Map();
 /** Ends what the form has under way. */
 let sending = new AbortController();
 
+/** Whether the form has had several files, which one name must not stand for. */
+let isBatch = false;
+
 function parameters(file) {
-  const query = new URLSearchParams({ name: fields.job_name.value.trim() || stem(file) });
+  const typed = fields.job_name.value.trim();
+  const query = new URLSearchParams({ name: typed && isBatch ? `${typed}: ${stem(file)}` : typed || stem(file) });
   if (fields.minutes.value) query.set("time_limit", fields.minutes.value * 60);
   if (fields.percent.value) query.set("gap", fields.percent.value / 100);
   if (fields.priority.value) query.set("priority", fields.priority.value);
@@ -30,6 +34,10 @@ function parameters(file) {
 /** Returns the job's id. */
 export async function submit(file, query, signal, tickets = new Map()) {
   const key = `${query} ${file.name} ${file.size}`;
+  // A browser sends no file that has changed since it was chosen, and that would look like the peer's silence.
+  await file.slice(0, 1).arrayBuffer().catch(() => {
+    throw new Error(`${file.name} has changed, or cannot be read. Choose it again.`);
+  });
   try {
     if (!tickets.has(key)) tickets.set(key, (await api.json("tickets", { method: "POST", signal })).ticket);
     query.set("ticket", tickets.get(key));
@@ -52,6 +60,7 @@ async function sendAll(onJob, signal) {
   const note = (error) => void faults.push(error.message);
   write(find("#upload-progress"), "Importing…");
   const files = [...fields.instances.files, ...((await importAll(fields, signal).catch(note)) ?? [])];
+  isBatch ||= files.length > 1;
   for (const file of files) {
     if (signal.aborted) break;
     write(find("#upload-progress"), `Sending ${file.name}…`);
@@ -75,6 +84,7 @@ function showFaults(faults) {
 export function offerUploads(onJob) {
   find("#new-job").onclick = () => {
     formTickets.clear();
+    isBatch = false;
     form.reset();
     write(find("#upload-done"), "");
     showFaults([]);
@@ -98,5 +108,6 @@ export function offerUploads(onJob) {
     if (signal.aborted) return;
     showFaults(faults);
     if (faults.length === 0) dialog.close();
+    else fields.start.scrollIntoView({ block: "nearest" });
   };
 }

@@ -13,8 +13,10 @@ const AMOUNTS = {
   per_site_served: "Per site",
   revenue_won: "Revenue won",
   revenue_forgone: "Forgone",
+  margin: "Margin",
   cost: "Cost",
 };
+const CHANGES = { spent_change: "Change in spend", margin_change: "Change in margin", cost_change: "Change in cost" };
 
 /** What the table is of, and the jobs' costs when it was last loaded. */
 let [subject, loaded] = [null, null];
@@ -23,6 +25,7 @@ let latest = null;
 
 function clear() {
   latest = loaded = null;
+  find("#variants-priced").hidden = true;
   dialog.querySelector("table").replaceChildren();
   dialog.querySelector("img").removeAttribute("src");
 }
@@ -61,17 +64,21 @@ export async function showVariants(job, jobs) {
 
 function draw(listed) {
   const amounts = Object.keys(AMOUNTS).filter((key) => latest.table.some((row) => row[key] != null));
+  const changes = latest.table.some((row) => row.margin_change != null) ? Object.keys(CHANGES) : ["cost_change"];
   const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
   const column = (key) => format.money(latest.table.map((figures) => figures[key]));
   const row = (figures, index) => {
     const link = element("a", { href: `#job=${listed[index].job}`, onclick: () => dialog.close() });
     link.append(`${index + 1}: ${figures.name}`);
     const doubt = figures.proved ? "" : ", unproved";
-    const change = index > 0 && figures.cost_change != null ? format.signed(figures.cost_change, column("cost_change")) + doubt : "";
+    // With other revenues, a lower cost may only forgo less.
+    const isKnown = (key) => index > 0 && figures[key] != null && (key !== "cost_change" || figures.same_revenues !== false);
+    const change = (key) => (isKnown(key) ? format.signed(figures[key], column(key)) + doubt : "");
     const numbers = amounts.map((key) => column(key)(figures[key]));
-    return line("td", [link, format.status({ answer: figures }).label, ...numbers, change]);
+    return line("td", [link, format.status({ answer: figures }).label, ...numbers, ...changes.map(change)]);
   };
-  const headings = ["Plan", "", ...amounts.map((key) => AMOUNTS[key]), "Change"];
+  find("#variants-priced").hidden = !listed.some((job) => format.pricingNote(job.answer));
+  const headings = ["Plan", "", ...amounts.map((key) => AMOUNTS[key]), ...changes.map((key) => CHANGES[key])];
   dialog.querySelector("table").replaceChildren(line("th", headings), ...latest.table.map(row));
   // As an image, nothing in it can run.
   dialog.querySelector("img").src = `data:image/svg+xml,${encodeURIComponent(latest.plot)}`;

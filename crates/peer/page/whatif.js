@@ -91,11 +91,12 @@ async function attempt(button, complaint, change, signal) {
   }
 }
 
-onRouteClick(({ name, spot, isLaid, isBanned }) => {
+onRouteClick(({ name, spot, isLaid, isBanned, isForced }) => {
   // A variant is of the job's own plan.
   if (target) return "";
   const question = element("b", {}, isLaid ? "Why this route?" : "Why not this route?");
-  if (isBanned) return element("div", { className: "question" }, question, element("p", {}, "This cable is banned."));
+  const answer = isBanned ? "This cable is banned." : isForced && "This cable is forced.";
+  if (answer) return element("div", { className: "question" }, question, element("p", {}, answer));
   const complaint = element("p", { className: "error", role: "alert" });
   const offer = (className, words, named) => {
     const button = element("button", { className }, words);
@@ -106,7 +107,7 @@ onRouteClick(({ name, spot, isLaid, isBanned }) => {
   };
   const buttons = [offer("primary", isLaid ? "Ban it, and compare" : "Force it, and compare", name)];
   if (isLaid && spot) buttons.push(offer("", "Ban only this spot", spot));
-  return element("div", { className: "question" }, question, ...buttons, complaint);
+  return element("div", { className: "question for-planners" }, question, ...buttons, complaint);
 });
 
 const showRevenue = () => (fields.revenue.disabled = fields.terms.value !== "");

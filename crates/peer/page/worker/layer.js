@@ -37,15 +37,15 @@ export async function readFeatures(bytes, project) {
 
 const legs = (line) => line.slice(1).map((end, at) => `${[`${line[at]}`, `${end}`].sort()}`);
 
-/** One MultiLineString, with the lines that are `banned` beside it. */
+/** One MultiLineString, with the lines that are `banned` or `forced` beside it. */
 export function readRoads(bytes, project) {
-  const [{ coordinates, banned = [] }, lines] = [JSON.parse(new TextDecoder().decode(bytes)), new Shapes()];
+  const [{ coordinates, banned = [], forced = [] }, lines] = [JSON.parse(new TextDecoder().decode(bytes)), new Shapes()];
   for (const [number, line] of coordinates.entries()) lines.add(line, { number, look: "road" });
   lines.finish(project);
   const feature = (number) => ({ geometry: { coordinates: coordinates[number] } });
-  const bannedLegs = new Set(banned.flatMap(legs));
-  const isBanned = (line) => legs(line).some((leg) => bannedLegs.has(leg));
-  return { head: {}, points: new Shapes(), lines, feature, isBanned };
+  const sharesALeg = (own) => (line) => legs(line).some((leg) => own.has(leg));
+  const [isBanned, isForced] = [banned, forced].map((own) => sharesALeg(new Set(own.flatMap(legs))));
+  return { head: {}, points: new Shapes(), lines, feature, isBanned, isForced };
 }
 
 function count(tally, { kind, source, serve, status }) {

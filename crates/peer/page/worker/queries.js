@@ -29,9 +29,10 @@ export function pick({ parts, layers: { plan, roads, changes } }, at, radius) {
   // A comparison cuts the plan's cables into parts, which end anywhere. A ban is of a whole one.
   const whole = (isLaid && changes && nearest([{ layer: plan, look: Boolean }], "lines", at, radius)) || clicked;
   const isBanned = !!cable && !isLaid && !!roads?.isBanned(cable.positions);
+  const isForced = isLaid && !!roads?.isForced(whole.positions);
   return {
     site: site && { facts: site.facts, at: site.at },
-    route: whole && { ...nameRoute(plan, whole), isLaid, isBanned, facts: whole.facts, line: whole.positions.map(plan.project) },
+    route: whole && { ...nameRoute(plan, whole), isLaid, isBanned, isForced, facts: whole.facts, line: whole.positions.map(plan.project) },
     facts: (site ?? cable)?.facts,
   };
 }

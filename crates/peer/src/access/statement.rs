@@ -30,6 +30,13 @@ pub struct User {
     pub expires: Option<u64>,
 }
 
+impl User {
+    /// Whether a job of this owner is theirs to stop, carry on or give another priority.
+    pub fn may_steer(&self, owner: Option<&str>) -> bool {
+        self.role == Role::Admin || owner == Some(&self.name)
+    }
+}
+
 /// What every peer must come to hold.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Statement {

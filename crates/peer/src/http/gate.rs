@@ -119,7 +119,7 @@ pub async fn require_owner(state: &State, user: &User, job: JobId) -> Outcome<()
     // A revocation may have come with the job.
     require_valid(state, user)?;
     match owner(&options) {
-        owner if user.role == Role::Admin || owner.as_ref() == Some(&user.name) => Ok(()),
+        owner if user.may_steer(owner.as_deref()) => Ok(()),
         owner => {
             let owner = owner.as_deref().unwrap_or("nobody");
             Err(ErrorKind::Forbidden

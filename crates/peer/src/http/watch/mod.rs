@@ -14,11 +14,12 @@ use super::settings::settings;
 use super::state::Shared;
 use super::watched::timeline::up_to;
 use super::{listing, operations};
+use crate::access::User;
 use crate::lock;
-use api::{Answer, Decimal, Edges, Fleet, JobEntry, TimeLeft};
-use axum::Json;
+use api::{Answer, Decimal, Edges, Fleet, JobEntry, Role, TimeLeft};
 use axum::response::IntoResponse;
-use protocol::{JobId, JobView, Request};
+use axum::{Extension, Json};
+use protocol::{JobId, JobView, NotReady, Request, Status};
 use serde::Serialize;
 use std::sync::Arc;
 use utoipa::ToSchema;
@@ -28,6 +29,11 @@ pub struct Overview {
     fleet: Fleet,
     /// Why this peer cannot take jobs, such as being cut off.
     obstacle: Option<String>,
+    /// Why else it is not ready, such as a keeper that is missing. It takes jobs all the same.
+    caution: Option<String>,
+    /// Of whoever asks.
+    #[schema(value_type = String)]
+    role: Role,
     /// Those that this peer has heard of, oldest first.
     jobs: Vec<WatchedJob>,
 }
@@ -41,6 +47,10 @@ pub struct WatchedJob {
     submitted: Option<u64>,
     /// The stopped job that this one carries on from.
     resumes: Option<String>,
+    /// Whether it was resumed by a job that has since been deleted. It cannot be resumed again.
+    lost_successor: bool,
+    /// Whether whoever asks may stop it, resume it and change its priority.
+    is_yours: bool,
     /// The latest that was acknowledged, without its edges. Null until one has been read.
     answer: Option<Answer>,
     /// Why the last read failed. The answer may then be out of date.
@@ -59,25 +69,41 @@ pub struct Moment {
 
 /// This peer's view of the fleet and the jobs, a few seconds old. Watchers share it, so it costs the fleet nothing to ask again
 #[utoipa::path(get, path = "/v1/watch", responses((status = 200, body = Overview), (status = "default", body = api::Error)))]
-pub async fn overview(state: Shared) -> Outcome<impl IntoResponse> {
+pub async fn overview(state: Shared, Extension(user): Extension<User>) -> Outcome<impl IntoResponse> {
     let (listed, _turn) = state.jobs_in_turn(Request::OwnList).await?;
     let with_id = |entry: JobEntry| Some((entry.job.parse().ok()?, entry));
     let listed: Vec<(JobId, _)> = listing::entries(listed).into_iter().filter_map(with_id).collect();
     readings::refresh(&state, listed.iter().map(|&(job, _)| job).collect()).await;
     let mut jobs = Vec::new();
     for (job, entry) in listed {
-        jobs.push(watched(&state, job, entry).await);
+        jobs.push(watched(&state, &user, job, entry).await);
     }
     // Not `/readyz`, which probes the keepers afresh for each who asks.
-    let obstacle = state.health().await?.readiness.err().map(|why| why.to_string());
+    let unready = state.health().await?.readiness.err();
     // A peer that hears some others may still lack a quorum. The page then does better elsewhere.
-    let is_in_trouble = obstacle.is_some() || jobs.iter().any(|job| job.doubt.is_some());
-    let overview = Overview { fleet: operations::fleet(state).await?.0, obstacle, jobs };
+    let is_in_trouble = unready.is_some() || jobs.iter().any(|job| job.doubt.is_some());
+    let [obstacle, caution] = [false, true]
+        .map(|wanted| unready.as_ref().filter(|why| takes_jobs(why) == wanted).map(NotReady::to_string));
+    let overview =
+        Overview { fleet: operations::fleet(state).await?.0, obstacle, caution, role: user.role, jobs };
     Ok((is_in_trouble.then_some(HANG_UP), Json(overview)))
 }
 
-async fn watched(state: &Shared, job: JobId, entry: JobEntry) -> WatchedJob {
+/// With no quorum at all, the request itself is refused.
+fn takes_jobs(why: &NotReady) -> bool {
+    use NotReady::*;
+    matches!(why, Keepers(_) | Lacking { .. } | Saving(_) | Checking | NoRoom(_))
+}
+
+async fn watched(state: &Shared, user: &User, job: JobId, entry: JobEntry) -> WatchedJob {
     let (view, doubt) = lock(&state.watch.readings).latest(job);
+    let stopped = view
+        .as_ref()
+        .filter(|view| matches!(view.status, Status::TimeLimit | Status::Cancelled | Status::Failed));
+    let lost_successor = match stopped.and_then(|view| view.options.next_in_line(job)) {
+        Some(next) => state.is_forgotten(next.id()).await.unwrap_or(false),
+        None => false,
+    };
     let (answer, doubt) = match view {
         Some(view) => match answer_of(state, &view).await {
             Ok(answer) => (Some(answer), doubt),
@@ -87,7 +113,8 @@ async fn watched(state: &Shared, job: JobId, entry: JobEntry) -> WatchedJob {
     };
     let time_left = answer.as_ref().filter(|_| doubt.is_none()).and_then(|answer| answer.time_left);
     let JobEntry { job, name, owner, submitted, resumes, .. } = entry;
-    WatchedJob { job, name, owner, submitted, resumes, answer, doubt, time_left }
+    let is_yours = user.role >= Role::Planner && user.may_steer(owner.as_deref());
+    WatchedJob { job, name, owner, submitted, resumes, lost_successor, is_yours, answer, doubt, time_left }
 }
 
 async fn answer_of(state: &Shared, view: &Arc<JobView>) -> Outcome<Answer> {
