@@ -18,6 +18,8 @@ const DOWNLOADS = {
   stp: (job) => `jobs/${job}/file`,
 };
 
+const LOST_SUCCESSOR =
+  "It was resumed by a job that has since been deleted. To start again, download its instance and make a new job of that.";
 const MOST_PRIORITY = 8;
 const MOST_COLLECTIONS = 10;
 
@@ -44,7 +46,7 @@ export function offerActions(job, jobs) {
   showLink(find("#predecessor"), jobs.find((other) => other.job === job.resumes));
   const hasProof = answer?.assurance === "certify" && ["optimal", "optimal_rounded"].includes(answer.status);
   find("[data-download=proof]").hidden = !hasProof;
-  find("#lost-successor").hidden = !job.lost_successor || !!successor;
+  write(find("#lost-successor"), job.lost_successor && !successor ? LOST_SUCCESSOR : "");
   find("#resume").hidden = !job.is_yours || !!successor || job.lost_successor || !["cancelled", "time_limit", "failed"].includes(answer?.status);
   find("#cancel").hidden = find("#priority").hidden = !job.is_yours || !format.isSearching(answer);
   find("#delete").hidden = !format.hasEnded(answer);

@@ -90,7 +90,7 @@ impl Atlas {
                 .with("served_at", ends.as_ref().map(|ends| ends.id(feed, node)).filter(|id| id != stop.id));
             (number, fields.tight())
         };
-        for (number, fields) in in_order(&Vec::from_iter(shares::of(feed)), describe) {
+        for (number, fields) in in_order(&Vec::from_iter(shares::of(feed, &runs)), describe) {
             stops[number] = fields;
         }
         let budgets = self.detail.budgets();

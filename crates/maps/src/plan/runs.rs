@@ -28,13 +28,15 @@ use steiner::format::Amount;
 pub struct Run {
     pub row: Row,
     pub end: usize,
+    /// The nodes of the [specks](absorb_specks) whose cost it bears.
+    pub specks: Vec<usize>,
 }
 
 impl Run {
     pub fn new(feed: &Feed, mut row: Row, end: usize) -> Self {
         row.fields.set("exchange", feed.exchange_of(end));
         row.fields.set("premises_beyond", feed.nodes[end].premises);
-        Self { row: Row { fields: row.fields.tight(), ..row }, end }
+        Self { row: Row { fields: row.fields.tight(), ..row }, end, specks: Vec::new() }
     }
 }
 
@@ -60,6 +62,7 @@ struct Draft {
     nodes: Vec<usize>,
     polyline: Vec<Position>,
     cost: Amount,
+    specks: Vec<usize>,
 }
 
 /// With the id of the cable's end that each node is at, or is served from.
@@ -75,7 +78,7 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
     });
     let ends = Ends::new(atlas, feed, drafts.iter().flat_map(|draft| &draft.nodes));
     let audit = Audit::new(atlas);
-    let run = |Draft { nodes, polyline, cost }| {
+    let run = |Draft { nodes, polyline, cost, specks }| {
         let (start, end) = (feed.nodes[nodes[0]].parent?.0, *nodes.last()?);
         let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node]));
         let Kind { role, class, quote, .. } = along.first()?.kind;
@@ -104,7 +107,7 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
             Role::Drop => with_all(fields, &attributes),
             _ => with_its_roads(fields, &attributes, role == Role::Road),
         };
-        Some(Run::new(feed, Row { polyline, fields }, end))
+        Some(Run { specks, ..Run::new(feed, Row { polyline, fields }, end) })
     };
     let runs = drafts.into_par_iter().filter_map(run).collect();
     described.into_par_iter().for_each(drop);
@@ -207,7 +210,7 @@ fn draw(atlas: &Atlas, feed: &Feed, nodes: Vec<usize>) -> Option<Draft> {
     if polyline.len() == 1 {
         (cost != Amount::default()).then(|| polyline.push(polyline[0]))?;
     }
-    Some(Draft { nodes, polyline, cost })
+    Some(Draft { nodes, polyline, cost, specks: Vec::new() })
 }
 
 /// Between two drops there may be a centimetre of road whose ends are rounded to one spot. It is no line that a GIS could
@@ -231,7 +234,10 @@ fn absorb_specks(feed: &Feed, roads: &[Option<&Road>], drafts: &mut Vec<Draft>) 
         let others = || touching[&spot(&speck, speck.polyline[0])].iter().copied();
         let is_new = |&other: &usize| kind(&drafts[other]).is_some_and(|own| own.quote.rate > Some(0.0));
         match others().find(|&other| kind(&drafts[other]) == kind(&speck)).or_else(|| others().find(is_new)) {
-            Some(other) => drafts[other].cost += &speck.cost,
+            Some(other) => {
+                drafts[other].cost += &speck.cost;
+                drafts[other].specks.extend(speck.nodes);
+            }
             None => drafts.push(speck),
         }
     }

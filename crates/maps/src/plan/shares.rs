@@ -2,6 +2,7 @@
 //! on a tree (Megiddo, 1978).
 
 use super::feed::Feed;
+use super::runs::Run;
 use crate::amounts::{apportion, sum};
 use std::collections::BTreeMap;
 use steiner::format::Amount;
@@ -24,16 +25,20 @@ struct Area<'a> {
 }
 
 /// For each stop that is served, with its node. Those of an exchange add up to exactly what is spent from it.
-pub fn of(feed: &Feed) -> impl Iterator<Item = (usize, usize, Amount)> {
+pub fn of(feed: &Feed, runs: &[Run]) -> impl Iterator<Item = (usize, usize, Amount)> {
+    let mut costs = Vec::from_iter(feed.nodes.iter().map(|node| node.cost));
+    for run in runs {
+        run.specks.iter().for_each(|&speck| costs[run.end] += std::mem::take(&mut costs[speck]));
+    }
     let (mut tolls, mut areas) = (vec![Toll::default(); feed.nodes.len()], BTreeMap::<usize, Area>::new());
     for (number, node) in feed.nodes.iter().enumerate() {
         let Some((parent, edge)) = node.parent else { continue };
         let (area, mut toll) = (areas.entry(node.root).or_default(), tolls[parent]);
         area.costs.push(&feed.laid[edge].cost);
         match (node.premises, node.sites) {
-            (0, 0) => area.overhead += node.cost,
-            (0, sites) => toll.a_site += node.cost / sites as f64,
-            (premises, _) => toll.a_premise += node.cost / premises as f64,
+            (0, 0) => area.overhead += costs[number],
+            (0, sites) => toll.a_site += costs[number] / sites as f64,
+            (premises, _) => toll.a_premise += costs[number] / premises as f64,
         }
         tolls[number] = toll;
     }

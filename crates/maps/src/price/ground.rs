@@ -7,6 +7,7 @@ use crate::earth::{Plane, Position};
 use crate::hashing::HashMap;
 use crate::join::Crowded;
 use crate::read::table::yes_or_no;
+use geo::{Distance, Euclidean};
 use std::sync::{OnceLock, PoisonError, RwLock};
 
 /// A drop that passes an obstacle keeps this far from its shadow, since positions are rounded.
@@ -106,16 +107,22 @@ impl Ground {
 }
 
 /// The shares of a segment round `foot` that these sides hide from a place, if they hide that.
+/// Rounding may put a corner just behind a wall that it lies on, so a side within `clearance` metres hides nothing.
 pub fn shadow_over(
     from: Position,
     segment: [Position; 2],
     foot: f64,
     sides: &[[Position; 2]],
+    clearance: f64,
 ) -> Option<[f64; 2]> {
     let plane = Plane::at(from);
     let ends = segment.map(|end| plane.flat(end));
     let margin = CLEAR_METRES / (ends[1].x - ends[0].x).hypot(ends[1].y - ends[0].y);
-    let shadows = sides.iter().filter_map(|side| shadow(ends, side.map(|end| plane.flat(end))));
+    let shadows =
+        sides.iter().map(|side| side.map(|end| plane.flat(end))).filter_map(|side @ [start, end]| {
+            shadow(ends, side)
+                .filter(|_| Euclidean.distance(geo::Coord::zero(), &geo::Line::new(start, end)) >= clearance)
+        });
     let mut shadows: Vec<_> = shadows.map(|[from, to]| [from - margin, to + margin]).collect();
     shadows.sort_by(|one, other| one[0].total_cmp(&other[0]));
     shadows.dedup_by(|next, last| (next[0] <= last[1]).then(|| last[1] = last[1].max(next[1])).is_some());

@@ -46,11 +46,10 @@ impl Drops<'_> {
             let plane = Plane::at(from);
             let round = [[-1.0, -1.0], [1.0, -1.0], [1.0, 1.0], [-1.0, 1.0]]
                 .map(|corner| plane.position(geo::Coord::from(corner) * metres * FRAC_1_SQRT_2));
-            let mut sides = self.ground.obstacles([round[0], round[2]], self.is_last_resort)?;
-            // Rounding may have put a corner just behind a border that it lies on.
-            sides.retain(|&side| plane.foot(side).1 > TOUCH_METRES);
+            let sides = self.ground.obstacles([round[0], round[2]], self.is_last_resort)?;
             let is_hidden = |side: usize| {
-                let shadow = shadow_over(from, [round[side], round[(side + 1) % 4]], 0.5, &sides);
+                let shadow =
+                    shadow_over(from, [round[side], round[(side + 1) % 4]], 0.5, &sides, TOUCH_METRES);
                 shadow.is_some_and(|[low, high]| low < 0.0 && 1.0 < high)
             };
             if !(0..4).all(is_hidden) {
@@ -65,6 +64,7 @@ impl Drops<'_> {
     fn in_sight(self, at: &Place, from: Position, foot: Foot, span: [f64; 2]) -> Result<Vec<f64>, Crowded> {
         let ends = self.streets.ends(foot.segment);
         let [first, last] = span.map(|share| earth::between(ends, share));
+        let clearance = if self.streets.spares_buildings { TOUCH_METRES } else { 0.0 };
         let mut depth = 2.0 * FIRST_LOOK_METRES / foot.metres;
         loop {
             let [first, last] = [first, last].map(|end| earth::between([from, end], depth.min(1.0)));
@@ -73,7 +73,7 @@ impl Drops<'_> {
             if let Some(neighbours) = self.neighbours {
                 sides.extend(neighbours.walls(at, corners)?);
             }
-            match shadow_over(from, ends, foot.share, &sides) {
+            match shadow_over(from, ends, foot.share, &sides, clearance) {
                 Some([low, high]) if low < span[0] && span[1] < high => return Ok(Vec::new()),
                 _ if depth < 1.0 => depth *= 2.0,
                 shadow => {

@@ -96,7 +96,7 @@ fn a_far_road_is_found_through_a_gap_in_the_areas_round_a_site() {
         ];
         let gate = [[[480.0, 570.0], [505.0 - gap, 580.0]], [[505.0 + gap, 570.0], [520.0, 580.0]]];
         let own = [[495.0, 595.0], [505.0, 605.0]];
-        let avoid = walls.into_iter().chain(gate).chain([own]).map(|each| house("", each));
+        let avoid = walls.into_iter().chain(gate).map(|each| house("", each));
         let sites = [house("yard", own), point([100.0, 0.0], json!({"id": "near"}))];
         Town { avoid: Some(layer(avoid)), ..street(TARIFFS, sites) }.plan()
     };
