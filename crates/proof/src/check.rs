@@ -6,7 +6,7 @@ use crate::network::Network;
 use crate::reduce::{Piece, Sequel};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Coverage, Problem};
-use crate::{Checked, Cost, Instance, Outline, Rejection, allowance, frame, start_search};
+use crate::{Checked, Cost, Instance, Outline, Rejection, allowance, frame, routes, start_search};
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::mpsc::sync_channel;
@@ -111,12 +111,13 @@ fn check_nodes(network: &Network, packed: &[u8], target: Cost, refuted: &Mutex<C
     let Record::Routes(RouteRecord::Nodes { cuts, nodes }) = record else {
         return Err(rejection!("it is out of order"));
     };
-    let cuts = cuts.into_iter().map(|cut| network.pass(cut)).collect::<Checked<Vec<_>>>()?;
+    let cuts = cuts.into_iter().map(|cut| routes::pass(network, cut)).collect::<Checked<Vec<_>>>()?;
     let cuts = Vec::from_iter(&cuts);
     for node in nodes {
-        let bound = network.bound(&node, &cuts)?;
-        ensure!(bound >= target, "node [{}]: its prices show only {bound}", describe(&node.code));
-        refuted.lock().unwrap_or_else(PoisonError::into_inner).insert(node.code);
+        let bound = routes::bound(network, &node, &cuts)?;
+        let code = Vec::from_iter(node.code.iter().map(|&(vertex, inside)| Literal { vertex, inside }));
+        ensure!(bound >= target, "node [{}]: its prices show only {bound}", describe(&code));
+        refuted.lock().unwrap_or_else(PoisonError::into_inner).insert(code);
     }
     Ok(())
 }

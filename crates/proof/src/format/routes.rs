@@ -3,7 +3,7 @@
 //! With `m` edges, choice `2e` is edge `e` from its first end to its second, `2e + 1` is the way back, and
 //! `2m + v` leaves out vertex `v`.
 
-use super::{Literal, items};
+use super::items;
 use crate::Vertex;
 use serde::{Deserialize, Serialize};
 
@@ -33,9 +33,9 @@ pub struct RouteCut {
 /// A Lagrangian bound. Prices count in units of cost divided by `2^shift`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RouteNode {
-    /// Each `vertex` here is a choice.
+    /// Choices, and whether each is made.
     #[serde(with = "items")]
-    pub code: Vec<Literal>,
+    pub code: Vec<(u32, bool)>,
     pub shift: u8,
     /// For an arc: the price of "at most one of it, its reverse, and leaving out its tail".
     #[serde(with = "items")]

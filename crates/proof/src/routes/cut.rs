@@ -21,60 +21,57 @@ impl PassedCut {
     }
 }
 
-impl Network {
-    pub fn pass(&self, cut: RouteCut) -> Checked<PassedCut> {
-        let RouteCut { site, margin, ref weights } = cut;
-        ensure!((site as usize) < self.points.len() && margin > 0, "a cut has no site, or no margin");
-        ensure!(!self.point(site).is_root, "a cut's site is a root");
-        ensure!(weights.is_sorted_by(|a, b| a.0 < b.0), "a cut's arcs are out of order");
-        let is_proper =
-            |&(arc, weight): &(u32, u32)| (arc as usize) < 2 * self.edges.len() && weight <= margin;
-        ensure!(weights.iter().all(is_proper), "a cut has an arc or a weight that is out of range");
+pub fn pass(network: &Network, cut: RouteCut) -> Checked<PassedCut> {
+    let RouteCut { site, margin, ref weights } = cut;
+    ensure!((site as usize) < network.points.len() && margin > 0, "a cut has no site, or no margin");
+    ensure!(!network.point(site).is_root, "a cut's site is a root");
+    ensure!(weights.is_sorted_by(|a, b| a.0 < b.0), "a cut's arcs are out of order");
+    let is_proper =
+        |&(arc, weight): &(u32, u32)| (arc as usize) < 2 * network.edges.len() && weight <= margin;
+    ensure!(weights.iter().all(is_proper), "a cut has an arc or a weight that is out of range");
 
-        let weight =
-            |arc| weights.binary_search_by_key(&arc, |own| own.0).map_or(0, |index| weights[index].1);
-        let limit = self.point(site).limit;
-        // A route that is over the limit as it is need gain nothing, so only arcs of the others count.
-        let corridor = (margin > 1).then(|| self.distances_to(site, limit, |arc| Some(self.length(arc))));
-        let fits = |arc| {
-            corridor.as_ref().is_none_or(|corridor| {
-                let rest = corridor.get(&self.head(arc)).copied().unwrap_or(FAR);
-                self.point(self.tail(arc)).shortest + self.length(arc) + rest <= limit
-            })
-        };
-        let lengthened = |arc| {
-            let weight = weight(arc);
-            (weight < margin && fits(arc)).then(|| self.length(arc) + u64::from(weight))
-        };
-        let reached = self.distances_to(site, limit + u64::from(margin) - 1, lengthened);
-        ensure!(reached.keys().all(|&vertex| !self.point(vertex).is_root), "a short route avoids a cut");
-        Ok(PassedCut { cut, network: self.fingerprint })
-    }
+    let weight = |arc| weights.binary_search_by_key(&arc, |own| own.0).map_or(0, |index| weights[index].1);
+    let limit = network.point(site).limit;
+    // A route that is over the limit as it is need gain nothing, so only arcs of the others count.
+    let corridor = (margin > 1).then(|| distances_to(network, site, limit, |arc| Some(network.length(arc))));
+    let fits = |arc| {
+        corridor.as_ref().is_none_or(|corridor| {
+            let rest = corridor.get(&network.head(arc)).copied().unwrap_or(FAR);
+            network.point(network.tail(arc)).shortest + network.length(arc) + rest <= limit
+        })
+    };
+    let lengthened = |arc| {
+        let weight = weight(arc);
+        (weight < margin && fits(arc)).then(|| network.length(arc) + u64::from(weight))
+    };
+    let reached = distances_to(network, site, limit + u64::from(margin) - 1, lengthened);
+    ensure!(reached.keys().all(|&vertex| !network.point(vertex).is_root), "a short route avoids a cut");
+    Ok(PassedCut { cut, network: network.fingerprint })
+}
 
-    /// From every vertex that could lie on a route of at most `longest`. No arc may be made shorter than it is.
-    fn distances_to(
-        &self,
-        site: Vertex,
-        longest: u64,
-        length: impl Fn(u32) -> Option<u64>,
-    ) -> FxHashMap<Vertex, u64> {
-        let mut distances = FxHashMap::from_iter([(site, 0)]);
-        let mut heap = BinaryHeap::from([Reverse((0, site))]);
-        while let Some(Reverse((distance, vertex))) = heap.pop() {
-            if distance > distances[&vertex] {
-                continue;
-            }
-            for (arc, length) in self.arcs_into(vertex).filter_map(|arc| Some((arc, length(arc)?))) {
-                let (tail, further) = (self.tail(arc), distance + length);
-                if self.point(tail).shortest + further <= longest {
-                    let known = distances.entry(tail).or_insert(u64::MAX);
-                    if further < *known {
-                        *known = further;
-                        heap.push(Reverse((further, tail)));
-                    }
+/// From every vertex that could lie on a route of at most `longest`. No arc may be made shorter than it is.
+fn distances_to(
+    network: &Network,
+    site: Vertex,
+    longest: u64,
+    length: impl Fn(u32) -> Option<u64>,
+) -> FxHashMap<Vertex, u64> {
+    let mut distances = FxHashMap::from_iter([(site, 0)]);
+    let mut heap = BinaryHeap::from([Reverse((0, site))]);
+    while let Some(Reverse((distance, vertex))) = heap.pop() {
+        if distance > distances[&vertex] {
+            continue;
+        }
+        for (arc, length) in network.arcs_into(vertex).filter_map(|arc| Some((arc, length(arc)?))) {
+            let (tail, further) = (network.tail(arc), distance + length);
+            if network.point(tail).shortest + further <= longest {
+                let known = distances.entry(tail).or_insert(u64::MAX);
+                if further < *known {
+                    *known = further;
+                    heap.push(Reverse((further, tail)));
                 }
             }
         }
-        distances
     }
+    distances
 }

@@ -6,4 +6,5 @@ mod bound;
 mod cut;
 
 pub use crate::network::Network;
-pub use cut::PassedCut;
+pub use bound::{bound, receipt};
+pub use cut::{PassedCut, pass};
