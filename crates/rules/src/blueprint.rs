@@ -1,0 +1,56 @@
+//! A plan or a draft, as it is stored and sent.
+
+use crate::lp::SavedLp;
+use search::{Failure, Receipt, Solution};
+use serde::{Deserialize, Serialize};
+
+/// The first byte. It also covers what a solution's bytes, a code and the numbers of links mean.
+const FORMAT: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub struct Blueprint {
+    pub best: Solution,
+    /// The plain solver's own plan or draft.
+    #[serde(with = "serde_bytes")]
+    pub relaxed: Vec<u8>,
+    pub stage: Stage,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Stage {
+    Relaxing,
+    /// The plain optimum is proved, and the best plan costs no more.
+    Settled,
+    /// With the parts of the checker's receipt for the root.
+    Bounding {
+        lp: SavedLp,
+        receipt: (u64, u32),
+    },
+}
+
+impl Stage {
+    pub fn receipt(&self) -> Receipt {
+        match *self {
+            Self::Bounding { receipt: (bound, check), .. } => Receipt::from_parts(bound, check),
+            Self::Relaxing | Self::Settled => Receipt::BLANK,
+        }
+    }
+}
+
+impl Blueprint {
+    pub fn encode(&self) -> Result<Vec<u8>, Failure> {
+        postcard::to_stdvec(&(FORMAT, self))
+            .map_err(|error| Failure(format!("cannot encode the plan: {error}")))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Failure> {
+        let [FORMAT, bytes @ ..] = bytes else {
+            return Err(Failure(format!("the plan is not in format {FORMAT}, which this release reads")));
+        };
+        postcard::from_bytes(bytes).map_err(|error| Failure(format!("cannot decode the plan: {error}")))
+    }
+}
+
+pub fn foreign() -> Failure {
+    Failure("the plan is not for this instance".into())
+}

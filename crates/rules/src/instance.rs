@@ -1,0 +1,129 @@
+//! A file with a longest route, as the engine sees it.
+
+use crate::blueprint::Blueprint;
+use crate::crew::Stop;
+use crate::forest::Forest;
+use crate::heuristic::{guide_of_edges, repaired};
+use crate::model::Model;
+use crate::network::Network;
+use crate::plan::{self, Plan};
+use crate::presolve::Presolver;
+use crate::tuning::BYTES_PER_LINK;
+use search::{Cost, Failure, Presolved, Unrounded};
+use std::sync::Arc;
+use steiner::Start;
+use steiner::graph::{EdgeId, TOO_DEAR};
+
+/// Its costs are those of plans, with no tolls. Its solutions do not depend on any plan.
+pub struct Instance {
+    model: Arc<Model>,
+    /// The start, or else the shortest routes. `None` if there is no plan.
+    first: Option<Forest>,
+    start: Option<Start>,
+}
+
+impl Instance {
+    /// It can be solved only if the file was parsed to be verified or certified.
+    pub fn new(file: Arc<steiner::Instance>) -> Result<Self, Failure> {
+        let routes = file.routes().ok_or_else(|| Failure("the file has no longest route".into()))?;
+        let network = Network::new(&file, routes);
+        let shortest = network.is_feasible.then(|| Forest::of_shortest_routes(&network));
+        if shortest.as_ref().is_some_and(|forest| forest.cost(&network) == TOO_DEAR) {
+            return Err(Failure(
+                "cost overflow: the shortest routes cost 2^60 or more. Use a larger unit".into(),
+            ));
+        }
+        let given = file.start().filter(|_| network.is_feasible);
+        let mended =
+            given.map(|given| mend(&network, given)).filter(|forest| forest.cost(&network) < TOO_DEAR);
+        let first = mended.or(shortest);
+        let start = given.zip(first.as_ref()).map(|(given, forest)| {
+            let edges = forest.edges(&network);
+            Start {
+                solution: Some(forest.solution(&network)),
+                cost: file.total(&file.stated_edges(&edges)),
+                missing: given.missing,
+                added: edges.iter().filter(|edge| given.given.binary_search(edge).is_err()).count(),
+                given: given.given.clone(),
+                edges,
+            }
+        });
+        Ok(Self { model: Arc::new(Model { file, network }), first, start })
+    }
+}
+
+/// Edges that keep the rule stay as they are. Otherwise they come first, and then those that the plain solver added.
+fn mend(network: &Network, start: &Start) -> Forest {
+    Forest::of_edges(network, &start.given).unwrap_or_else(|| {
+        let [given, joined] = [&start.given, &start.edges].map(|edges| guide_of_edges(network, edges));
+        let guide =
+            Vec::from_iter(given.iter().zip(joined).map(|(given, joined)| 0.4 * given + 0.6 * joined));
+        repaired(network, &guide, &Stop::default())
+    })
+}
+
+impl steiner::Ruled for Instance {
+    fn file(&self) -> &Arc<steiner::Instance> {
+        &self.model.file
+    }
+
+    fn edges_of(&self, solution: &[u8]) -> Option<Vec<EdgeId>> {
+        Forest::decode(&self.model.network, solution).map(|forest| forest.edges(&self.model.network))
+    }
+
+    fn start(&self) -> Option<&Start> {
+        self.start.as_ref()
+    }
+
+    fn admits(&self, edges: &[EdgeId]) -> bool {
+        Forest::of_edges(&self.model.network, edges).is_some()
+    }
+
+    fn bytes_to_start(&self) -> u64 {
+        BYTES_PER_LINK * self.model.network.links.len() as u64
+    }
+}
+
+impl search::Instance for Instance {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        self.model.cost_of(solution)
+    }
+
+    fn offset(&self) -> Cost {
+        self.model.tolls()
+    }
+
+    fn has_solution(&self) -> bool {
+        self.first.is_some()
+    }
+
+    fn unrounded_cost_of(&self, solution: &[u8]) -> Option<Unrounded> {
+        let file = &self.model.file;
+        file.rounded_to()?;
+        file.unrounded(&file.stated_edges(&steiner::Ruled::edges_of(self, solution)?))
+    }
+
+    fn presolver(&self, seed: u64) -> Box<dyn search::Presolver> {
+        match &self.first {
+            Some(first) => Box::new(Presolver::new(self.model.clone(), first.clone(), seed)),
+            None => Box::new(Presolved::Infeasible),
+        }
+    }
+
+    fn runner(&self) -> search::tasks::Runner {
+        self.model.file.runner()
+    }
+
+    fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
+        Ok(Arc::new(Plan::open(self.model.clone(), plan)?))
+    }
+
+    fn without_proof(&self, plan: &[u8]) -> Option<Vec<u8>> {
+        let plan = Blueprint::decode(plan).ok()?;
+        Blueprint { relaxed: self.model.file.without_proof(&plan.relaxed)?, ..plan }.encode().ok()
+    }
+
+    fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
+        plan::preamble(&self.model, None)
+    }
+}

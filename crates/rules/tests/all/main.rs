@@ -1,0 +1,5 @@
+mod agreement;
+mod common;
+mod forgery;
+mod maps;
+mod stages;
