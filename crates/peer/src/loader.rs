@@ -17,7 +17,7 @@ pub enum Loaded {
 
 /// Tasks are told apart by their kinds, since whoever runs one has no file.
 pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
-    let run = if task.kind() == Synthetic::TASK { Synthetic::run_task } else { steiner::run_task };
+    let run = if task.kind() == Synthetic::TASK { Synthetic::run_task } else { areas::run_task };
     run(task, interrupted)
 }
 
@@ -69,7 +69,7 @@ impl Loaded {
 
     pub fn instance(&self) -> Arc<dyn Instance> {
         match self {
-            Self::Steiner(instance) => instance.clone(),
+            Self::Steiner(instance) => Arc::new(areas::Divisible::new(instance.clone())),
             Self::Synthetic(tree) => Arc::new(*tree),
         }
     }

@@ -32,7 +32,7 @@ pub fn spend(bytes: u64, record: &Record) -> Checked<u64> {
 /// The least length of the record, as far as its passes go.
 pub fn for_passes(record: &Record) -> u64 {
     match record {
-        Record::Claim(_) => 0,
+        Record::Claim(_) | Record::Division(_) | Record::Area(_) => 0,
         Record::Routes(RouteRecord::Plan(_)) => BYTES_PER_PASS,
         Record::Routes(RouteRecord::Nodes { cuts, nodes }) => {
             // Each node may price all the weights.

@@ -1,12 +1,12 @@
 //! Checks a whole certificate. One thread follows the reductions, and the others take lemmas and fragments.
 //! Memory holds the graph, the refuted frontier and a record or two for each thread.
 
-use crate::format::{Claim, Ends, Literal, Move, PieceId, Record, RouteRecord, Step};
+use crate::format::{Claim, Division, Ends, Literal, Move, PieceId, Record, RouteRecord, Step};
 use crate::network::Network;
 use crate::reduce::{Piece, Sequel};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Coverage, Problem};
-use crate::{Checked, Cost, Instance, Outline, Rejection, allowance, frame, routes, start_search};
+use crate::{Areas, Checked, Cost, Instance, Outline, Rejection, allowance, frame, routes, start_search};
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::mpsc::sync_channel;
@@ -72,15 +72,10 @@ impl<'a> Certificate<'a> {
             return Ok(Proved::Infeasible);
         };
         let cost = instance.cost_of(tree).map_err(|why| why.at("the claim"))?;
-        let (outline, parts) =
-            with_workers(threads, |submit| follow(instance, &claim, &mut records, submit))?;
-        for (id, part) in parts.iter() {
-            let gap = part.refuted.lock().unwrap_or_else(PoisonError::into_inner).gap();
-            if let Some(code) = gap.filter(|_| part.target > 0) {
-                return Err(rejection!("piece {id}: no fragment refutes the node [{}]", describe(&code)));
-            }
-        }
-        let bound = outline.lower_bound(&claim.targets);
+        let bound = match records.next_decoded()? {
+            Some(Record::Division(division)) => bound_by_areas(instance, &division, &mut records, threads)?,
+            first => bound_by_pieces(instance, &claim, first, &mut records, threads)?,
+        };
         ensure!(bound >= cost, "the tree costs {cost} units, but the proof shows only {bound}");
         Ok(Proved::Optimum(cost))
     }
@@ -122,6 +117,59 @@ fn check_nodes(network: &Network, packed: &[u8], target: Cost, refuted: &Mutex<C
     Ok(())
 }
 
+fn bound_by_pieces(
+    instance: &Instance,
+    claim: &Claim,
+    first: Option<Record>,
+    records: &mut Records,
+    threads: usize,
+) -> Checked<Cost> {
+    let (outline, parts) = with_workers(threads, |submit| follow(instance, claim, first, records, submit))?;
+    for (id, part) in parts.iter() {
+        let gap = part.refuted.lock().unwrap_or_else(PoisonError::into_inner).gap();
+        if let Some(code) = gap.filter(|_| part.target > 0) {
+            return Err(rejection!("piece {id}: no fragment refutes the node [{}]", describe(&code)));
+        }
+    }
+    Ok(outline.lower_bound(&claim.targets))
+}
+
+/// Each thread holds one area at a time. An area has one root, so it cannot be divided again.
+fn bound_by_areas(
+    instance: &Instance,
+    division: &Division,
+    records: &mut Records,
+    threads: usize,
+) -> Checked<Cost> {
+    let areas = Areas::new(instance, division).map_err(|why| why.at("the division"))?;
+    let optima = Arc::new(Mutex::new(Vec::new()));
+    with_workers(threads, |submit| {
+        (0..areas.count()).try_for_each(|area| {
+            let packed = records.next_packed()?.ok_or_else(|| rejection!("area {area} has no proof"))?;
+            let (file, optima) = (areas.file(area), optima.clone());
+            submit(Box::new(move || {
+                let optimum =
+                    optimum_of_area(&file, &packed).map_err(|why| why.at(format_args!("area {area}")))?;
+                optima.lock().unwrap_or_else(PoisonError::into_inner).push(optimum);
+                Ok(())
+            }))
+        })
+    })?;
+    ensure!(records.next_packed()?.is_none(), "{}: there are no more areas", records.place());
+    Ok(areas.add_up(optima.lock().unwrap_or_else(PoisonError::into_inner).iter().copied()))
+}
+
+fn optimum_of_area(file: &str, packed: &[u8]) -> Checked<Cost> {
+    let Record::Area(proof) = frame::decode(packed)? else { return Err(rejection!("it is out of order")) };
+    let mut proof = &proof[..];
+    let certificate = Certificate::open(&mut proof)?;
+    let area = certificate.choose(Instance::parse(file.as_bytes())?);
+    match certificate.check(&area, 1)? {
+        Proved::Optimum(cost) => Ok(cost.saturating_sub(area.offset())),
+        Proved::Infeasible => Err(rejection!("it has no plan")),
+    }
+}
+
 struct Records<'a> {
     input: &'a mut dyn Read,
     count: u64,
@@ -153,17 +201,19 @@ type Parts = Arc<BTreeMap<PieceId, SearchedPiece>>;
 fn follow(
     instance: &Instance,
     claim: &Claim,
+    mut next: Option<Record>,
     records: &mut Records,
     submit: &dyn Fn(Job) -> Checked,
 ) -> Checked<(Outline, Parts)> {
     let mut pieces = BTreeMap::from([(0, Piece::whole(instance))]);
     let first_other = loop {
-        match records.next_decoded()? {
+        match next {
             Some(Record::Reductions { piece, steps }) => {
                 for (index, step) in steps.into_iter().enumerate() {
                     let place = || format!("{}, piece {piece}, step {index}", records.place());
                     reduce(&mut pieces, piece, step, &place, submit)?;
                 }
+                next = records.next_decoded()?;
             }
             other => break other,
         }

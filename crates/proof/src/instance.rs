@@ -129,6 +129,11 @@ impl Instance {
         blake3::keyed_hash(&self.hash, b"without penalties").into()
     }
 
+    /// The file as it is written, unless it is plain.
+    pub(crate) fn sites(&self) -> Option<&Sites> {
+        self.written.as_ref().map(|written| &written.0)
+    }
+
     /// What a tree costs beyond its plan.
     pub(crate) fn offset(&self) -> Cost {
         self.written.as_ref().map_or(0, |written| written.1)

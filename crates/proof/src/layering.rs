@@ -17,6 +17,7 @@ const LAYERS: &[&str] = &[
     "prices",
     "receipts",
     "format",
+    "areas",
     "allowance",
     "frame",
     "routes",

@@ -7,6 +7,7 @@
 
 mod allowance;
 mod answer;
+mod areas;
 mod argument;
 mod check;
 mod fingerprint;
@@ -35,6 +36,7 @@ mod tolls;
 mod units;
 
 pub use answer::{Answer, Rounded};
+pub use areas::{AreaReceipt, Areas};
 pub use argument::components::check_window;
 pub use argument::measure;
 pub use check::{Certificate, Proved, check};

@@ -456,6 +456,21 @@ impl Instance {
         self.file.as_ref().map(|file| file.instance())
     }
 
+    /// The cheapest solution on these of the graph's vertices, for a file that has a root.
+    pub fn solution_on(&self, mut chosen: Vec<bool>) -> Option<Solution> {
+        let graph = &self.model.graph;
+        chosen.resize(graph.vertex_count(), false);
+        graph.terminals().iter().for_each(|&terminal| chosen[terminal as usize] = true);
+        let bytes = crate::bitmap::pack(&chosen);
+        Some(Solution { cost: self.tree_of(&bytes)?.cost, bytes })
+    }
+
+    /// A solution's tree as the checker knows it, with the edges that stand for prizes and roots.
+    pub fn checkers_tree(&self, solution: &[u8]) -> Option<Vec<[Vertex; 2]>> {
+        let edges = self.tree_of(solution)?.edges.into_iter();
+        Some(edges.map(|edge| self.model.graph.edges()[edge as usize].ends).collect())
+    }
+
     /// Whether any tree joins the terminals.
     pub fn is_feasible(&self) -> bool {
         self.model.graph.is_feasible()

@@ -108,7 +108,7 @@ techniques! {
     VirtualEdges = "virtual-edges",
     /// Making plain terminals of the sites that surely pay.
     Serving = "serving",
-    /// Dividing the listing and the virtual edges by place, among threads and peers.
+    /// Dividing a map by place, among threads and peers: the listing and the virtual edges, or its exchanges' areas.
     Tiles = "tiles",
     /// Turning sites into clauses, and probing which of those and of the junctions an optimal tree can leave out.
     Clauses = "clauses",

@@ -2,12 +2,14 @@
 //!
 //! The solver fills these in, so they work nothing out for it: an error in shared code would be checked against itself.
 
+mod areas;
 pub(crate) mod items;
 mod probing;
 mod routes;
 mod series;
 
 pub use crate::units::{Ends, PieceId};
+pub use areas::{Division, Subtour};
 pub use probing::{Deduction, Edit, Probe, Probing};
 pub use routes::{RouteCut, RouteNode, RouteRecord};
 
@@ -16,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::sync::Arc;
 
-/// A certificate is one claim, then reductions, then fragments.
+/// A certificate is one claim, then reductions and fragments, or else a division and its areas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     Claim(Claim),
@@ -34,6 +36,9 @@ pub enum Record {
     },
     /// For a file with a longest route. They follow a claim with no tree, and the plan comes first.
     Routes(RouteRecord),
+    Division(Division),
+    /// The whole certificate of the next area.
+    Area(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

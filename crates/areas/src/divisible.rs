@@ -1,0 +1,162 @@
+//! A Steiner instance that is divided into areas where that pays, and is otherwise left to the plain solver.
+
+use crate::bookmark::Bookmark;
+use crate::plan::{Plan, Proved};
+use crate::planner::Planner;
+use crate::task::run_task;
+use crate::tuning::{LEAST_SITES, MOST_SHARE_OF_ONE_AREA, MOST_TOTAL_COST};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use search::tasks::Runner;
+use search::{Context, Cost, Failure, Presolver, Slice, Unrounded};
+use std::sync::Arc;
+use steiner::Technique;
+
+#[derive(Clone)]
+pub struct Divisible {
+    whole: Arc<steiner::Instance>,
+    is_forced: bool,
+}
+
+impl Divisible {
+    /// With `GRIDWISE_TEST_AREAS` set, it is [forced](Self::forced).
+    pub fn new(whole: Arc<steiner::Instance>) -> Self {
+        Self { whole, is_forced: std::env::var_os("GRIDWISE_TEST_AREAS").is_some() }
+    }
+
+    /// It is divided however small or lopsided it is, so that a test needs no country.
+    pub fn forced(whole: Arc<steiner::Instance>) -> Self {
+        Self { whole, is_forced: true }
+    }
+
+    fn is_worth_dividing(&self) -> bool {
+        let (graph, sites, settings) = (self.whole.graph(), self.whole.sites(), self.whole.settings());
+        let costs = graph.edges().iter().map(|edge| edge.cost).chain(sites.prizes.iter().map(|it| it.cost));
+        sites.roots.len() > 1
+            && (self.is_forced || sites.groups.len() >= LEAST_SITES)
+            && (self.is_forced || settings.uses(Technique::Tiles) && settings.uses(Technique::Presolve))
+            && costs.fold(0, Cost::saturating_add) < MOST_TOTAL_COST
+    }
+
+    fn most_share(&self) -> f64 {
+        if self.is_forced { 1.0 } else { MOST_SHARE_OF_ONE_AREA }
+    }
+}
+
+impl search::Instance for Divisible {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        self.whole.cost_of(solution)
+    }
+
+    fn offset(&self) -> Cost {
+        self.whole.offset()
+    }
+
+    fn has_solution(&self) -> bool {
+        self.whole.has_solution()
+    }
+
+    fn unrounded_cost_of(&self, solution: &[u8]) -> Option<Unrounded> {
+        self.whole.unrounded_cost_of(solution)
+    }
+
+    fn presolver(&self, seed: u64) -> Box<dyn Presolver> {
+        Box::new(Either { instance: self.clone(), seed, way: Way::Undecided, pool: None })
+    }
+
+    fn runner(&self) -> Runner {
+        run_task
+    }
+
+    fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
+        match Proved::decode(plan) {
+            Some(proved) => Ok(Arc::new(Plan::open(self.whole.clone(), proved?)?)),
+            None => self.whole.open(plan),
+        }
+    }
+
+    fn without_proof(&self, plan: &[u8]) -> Option<Vec<u8>> {
+        match Proved::decode(plan) {
+            Some(proved) => Some(Proved { records: Vec::new(), ..proved.ok()? }.encode()),
+            None => self.whole.without_proof(plan),
+        }
+    }
+
+    fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
+        self.whole.certify_infeasible()
+    }
+}
+
+struct Either {
+    instance: Divisible,
+    seed: u64,
+    way: Way,
+    /// For the planner's own work between rounds.
+    pool: Option<ThreadPool>,
+}
+
+enum Way {
+    Undecided,
+    /// Another planner's, which is taken up at the next run.
+    Marked(Box<Bookmark>),
+    Divided(Box<Planner>),
+    Whole(Box<dyn Presolver>),
+    /// Another planner has finished.
+    Done(Vec<u8>),
+}
+
+impl Either {
+    fn whole(&self) -> Way {
+        Way::Whole(search::Instance::presolver(&*self.instance.whole, self.seed))
+    }
+}
+
+impl Presolver for Either {
+    fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        if matches!(self.way, Way::Undecided) && !self.instance.is_worth_dividing() {
+            self.way = self.whole();
+        }
+        match &mut self.way {
+            Way::Whole(presolver) => return presolver.run(threads, context),
+            Way::Done(plan) => return Ok(Slice::Done(search::Presolved::Plan(plan.clone()))),
+            _ => {}
+        }
+        let pool = match self.pool.take().filter(|pool| pool.current_num_threads() == threads.max(1)) {
+            Some(pool) => pool,
+            None => {
+                ThreadPoolBuilder::new().num_threads(threads.max(1)).build().map_err(Failure::of_thread)?
+            }
+        };
+        let (whole, most_share) = (self.instance.whole.clone(), self.instance.most_share());
+        let planner = match std::mem::replace(&mut self.way, Way::Undecided) {
+            Way::Divided(planner) => Some(planner),
+            Way::Marked(bookmark) => Some(Planner::resume(whole, *bookmark, &pool, most_share)?.into()),
+            _ => {
+                whole
+                    .start()
+                    .and_then(|start| start.solution.clone())
+                    .into_iter()
+                    .for_each(|it| context.offer(it));
+                Planner::begin(whole, context, &pool, most_share).map(Box::new)
+            }
+        };
+        if let Some(mut planner) = planner
+            && let Some(slice) = planner.step(context, &pool)?
+        {
+            (self.way, self.pool) = (Way::Divided(planner), Some(pool));
+            return Ok(slice);
+        }
+        self.way = self.whole();
+        Ok(Slice::Paused)
+    }
+
+    fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        if let Some(bookmark) = Bookmark::read(draft) {
+            self.way = Way::Marked(bookmark?.into());
+        } else if Proved::decode(draft).is_some() {
+            self.way = Way::Done(draft.to_vec());
+        } else if !matches!(self.way, Way::Whole(_)) {
+            self.way = self.whole();
+        }
+        if let Way::Whole(presolver) = &mut self.way { presolver.follow(draft) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,224 @@
+//! The incumbent, its areas and the prices on their borders, and how they follow what windows and areas find.
+
+use crate::forest::{self, Change, Forest};
+use crate::map::{Map, NONE, Vertex};
+use crate::pricing::{self, Pricing};
+use crate::subtours::{Move, MoveId, Pool, SubtourId, distinct, is_tight};
+use crate::tuning::{MARGIN_IN_EDGES, MOST_MOVES_THROUGH_A_VERTEX};
+use crate::watershed::{Area, Watershed};
+use crate::window::Scene;
+use proof::format::Subtour;
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
+
+pub struct Division {
+    pub map: Map,
+    pub forest: Forest,
+    pub watershed: Watershed,
+    pub pool: Pool,
+    /// Where the plan or a price has changed, so that a move may pay.
+    pub stirred: Vec<Vertex>,
+    pub conflicts: Vec<Conflict>,
+    /// Moves that may pay at today's prices.
+    unstopped: Vec<MoveId>,
+    /// How many moves have started from each vertex across a border.
+    entries: FxHashMap<Vertex, usize>,
+    margin: f64,
+}
+
+pub struct Conflict {
+    pub vertices: Vec<Vertex>,
+    /// The ends of an edge across the border that is to go, unless a better plan is found.
+    border: Option<[Vertex; 2]>,
+}
+
+impl Division {
+    pub fn new(map: Map, forest: Forest, areas: Vec<Area>, subtours: Vec<Subtour>) -> Self {
+        let mut pool = Pool::default();
+        subtours.into_iter().for_each(|subtour| _ = pool.add_subtour(subtour));
+        Self {
+            watershed: Watershed::new(&map, &forest, areas),
+            margin: (map.median_cost() as f64 * MARGIN_IN_EDGES).max(1.0),
+            map,
+            forest,
+            pool,
+            stirred: Vec::new(),
+            conflicts: Vec::new(),
+            unstopped: Vec::new(),
+            entries: FxHashMap::default(),
+        }
+    }
+
+    pub fn scene(&self, area: Option<Area>) -> Scene<'_> {
+        let relaxed = area.map(|area| (area, &self.watershed, &self.pool));
+        Scene { map: &self.map, forest: &self.forest, relaxed }
+    }
+
+    /// Those of these vertices that are on a border, by the areas on its two sides.
+    pub fn borders(
+        &self,
+        vertices: impl ParallelIterator<Item = Vertex>,
+    ) -> BTreeMap<[Area; 2], Vec<Vertex>> {
+        let sides = |vertex| {
+            let own = self.watershed.area(vertex);
+            self.watershed
+                .beside(&self.map, vertex)
+                .map(move |other| ([own.min(other), own.max(other)], vertex))
+        };
+        let mut borders = BTreeMap::<_, Vec<_>>::new();
+        for (areas, vertex) in vertices.flat_map_iter(sides).collect::<Vec<_>>() {
+            borders.entry(areas).or_default().push(vertex);
+        }
+        borders
+    }
+
+    /// Takes moves that were all found for the present plan. Those that are real improve it, and the rest need prices.
+    pub fn learn(&mut self, moves: Vec<(Vec<Change>, bool)>) {
+        let mut real = Vec::new();
+        for (changes, is_relaxed) in moves {
+            let cost = forest::cost_of(&self.map, &changes);
+            let is_entry =
+                |it: &&Change| it.new != NONE && self.watershed.area(it.new) != self.watershed.area(it.head);
+            let entries = Vec::from_iter(changes.iter().filter(|_| is_relaxed).filter(is_entry).copied());
+            if cost < 0 && entries.iter().all(|entry| self.forest.is_laid(entry.new)) {
+                real.push((cost, changes));
+            } else if is_relaxed {
+                self.doubt(Move { changes, cost, entries });
+            }
+        }
+        real.sort_by_key(|&(cost, _)| cost);
+        for (_, changes) in real {
+            self.stirred.extend(changes.iter().map(|change| change.head));
+            if self.forest.improve(&self.map, &changes) {
+                self.follow(&changes);
+            }
+        }
+    }
+
+    fn doubt(&mut self, own: Move) {
+        let id = self.pool.add_move(own);
+        if self.pool.slack(id) >= 0 {
+            return self.pool.drop_move(id);
+        }
+        self.stirred.extend(self.pool.get(id).vertices());
+        let mut is_stuck = false;
+        for source in distinct(self.pool.get(id).entries.iter().map(|entry| entry.new)) {
+            let count = self.entries.entry(source).or_default();
+            *count = (*count + 1) % MOST_MOVES_THROUGH_A_VERTEX;
+            is_stuck |= *count == 0;
+        }
+        if is_stuck { self.give_up(&[id]) } else { self.unstopped.push(id) }
+    }
+
+    fn follow(&mut self, changes: &[Change]) {
+        let moved = self.watershed.follow(&self.map, &self.forest, changes);
+        let heads = changes.iter().map(|change| change.head);
+        let tails = changes.iter().flat_map(|change| [change.old, change.new]).filter(|&tail| tail != NONE);
+        // A drop that changes leaves the moves at its street as they were.
+        let needed = changes.iter().filter(|change| change.new != NONE).map(|change| change.new);
+        let lifts = |id: &MoveId| {
+            let lifted = self.pool.get(*id).changes.iter().filter(|change| change.new == NONE);
+            lifted.into_iter().any(|lifted| changes.iter().any(|change| change.new == lifted.head))
+        };
+        let mut stale = self.pool.moves_at(needed);
+        stale.retain(lifts);
+        stale.extend(self.pool.moves_at(heads.clone().chain(moved.iter().copied())));
+        stale.into_iter().for_each(|id| self.pool.drop_move(id));
+        self.retire(self.pool.subtours_at(heads.chain(moved.iter().copied())));
+        let is_on_border = |&vertex: &Vertex| self.watershed.beside(&self.map, vertex).next().is_some();
+        self.stirred.extend(moved.into_iter().filter(is_on_border).chain(tails));
+    }
+
+    /// Drops those of the subtours that are slack, or lie within one area.
+    fn retire(&mut self, ids: Vec<SubtourId>) {
+        for id in ids {
+            let subtour = self.pool.subtour(id);
+            let crosses =
+                subtour.inside.iter().any(|&at| self.watershed.area(at) != self.watershed.area(subtour.sink));
+            if !(crosses && is_tight(subtour, &self.forest))
+                && let Some((subtour, moves)) = self.pool.drop_subtour(id)
+                && subtour.price > 0
+            {
+                self.stirred.extend(subtour.inside);
+                self.unstopped.extend(moves);
+            }
+        }
+    }
+
+    /// Stops one move of each area, as far as they do not share prices. Returns whether any may be left.
+    pub fn reprice(&mut self) -> bool {
+        self.unstopped = distinct(self.unstopped.iter().copied().filter(|&id| self.pool.slack(id) < 0));
+        self.unstopped.sort_by_cached_key(|&id| self.pool.slack(id));
+        let mut areas = FxHashSet::default();
+        let is_first = |&id: &MoveId| areas.insert(self.watershed.area(self.pool.get(id).changes[0].head));
+        let firsts = Vec::from_iter(self.unstopped.iter().copied().filter(is_first));
+        let stop = |&id: &MoveId| pricing::stop(&self.pool, &self.forest, id, self.margin);
+        let (mut touched, mut conflicts) = (FxHashSet::default(), Vec::new());
+        for pricing in firsts.par_iter().with_max_len(1).map(stop).collect::<Vec<_>>() {
+            match pricing {
+                Pricing::Prices(subtours, near) if near.iter().all(|id| !touched.contains(id)) => {
+                    touched.extend(near);
+                    subtours.into_iter().for_each(|subtour| self.set_price(subtour));
+                }
+                Pricing::Prices(..) => {}
+                Pricing::Conflict(moves) => conflicts.push(moves),
+            }
+        }
+        let mut blamed = FxHashSet::default();
+        for moves in conflicts {
+            if moves.iter().all(|id| !blamed.contains(id)) {
+                blamed.extend(moves.iter().copied());
+                self.give_up(&moves);
+            }
+        }
+        !firsts.is_empty()
+    }
+
+    fn set_price(&mut self, subtour: Subtour) {
+        let id = self.pool.find(&subtour);
+        if id.map_or(0, |id| self.pool.subtour(id).price) != subtour.price {
+            self.stirred.extend(&subtour.inside);
+            match id {
+                Some(id) => self.pool.set_price(id, subtour.price),
+                None => _ = self.pool.add_subtour(subtour),
+            }
+        }
+    }
+
+    fn give_up(&mut self, moves: &[MoveId]) {
+        let all = || moves.iter().map(|&id| self.pool.get(id));
+        let entry = all().flat_map(|own| &own.entries).max_by_key(|entry| self.entries.get(&entry.new));
+        let vertices = distinct(all().flat_map(Move::vertices));
+        // Moves that enter nowhere are tempted by the prizes of a subtour that crosses.
+        let of_subtour = || {
+            let (home, subtours) = (vertices[0], self.pool.subtours_at(vertices.iter().copied()));
+            let mut inside = subtours.into_iter().flat_map(|id| &self.pool.subtour(id).inside);
+            inside
+                .find(|&&at| self.watershed.area(at) != self.watershed.area(home))
+                .map(|&other| [home, other])
+        };
+        let border = entry.map(|entry| [entry.head, entry.new]).or_else(of_subtour);
+        self.conflicts.push(Conflict { vertices, border });
+        moves.iter().for_each(|&id| self.pool.drop_move(id));
+    }
+
+    /// For a conflict that no better plan has ended.
+    pub fn merge(&mut self, conflict: &Conflict) {
+        let Some(areas) = conflict.border.map(|ends| ends.map(|end| self.watershed.area(end))) else {
+            return;
+        };
+        if areas[0] == areas[1] {
+            return;
+        }
+        tracing::debug!(?areas, "merged");
+        self.watershed.merge(areas);
+        for id in self.pool.all_moves() {
+            let area = |vertex| self.watershed.area(vertex);
+            if self.pool.get(id).entries.iter().any(|entry| area(entry.head) == area(entry.new)) {
+                self.pool.drop_move(id);
+            }
+        }
+        self.retire(self.pool.all_subtours());
+    }
+}

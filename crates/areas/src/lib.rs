@@ -1,0 +1,36 @@
+//! A Lagrangian decomposition of a map with many exchanges.
+//!
+//! An *area* is one exchange's tree in the incumbent, with the idle vertices that are nearest to it. It is solved as an
+//! instance of its own, which takes all outside it for a root. Prices on subtour inequalities across the borders take
+//! away what an area gains by that. Once the incumbent is optimal in every area at one set of prices, it is optimal.
+//! `docs/internals/areas.md` has the method. Start at [`Divisible`], and then `planner.rs`.
+
+mod bookmark;
+mod bounding;
+mod codec;
+mod divisible;
+mod division;
+mod forest;
+mod lp;
+mod map;
+mod moves;
+mod plan;
+mod planner;
+mod pricing;
+mod rehearsal;
+mod round;
+mod separation;
+mod subproblem;
+mod subtours;
+mod task;
+mod tuning;
+mod watershed;
+mod window;
+
+pub use divisible::Divisible;
+pub use task::run_task;
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
+}

@@ -1,0 +1,131 @@
+//! Solves one subproblem, on any machine, as `solve` would.
+
+use crate::codec::{decode, encode};
+use crate::forest::directed_from;
+use crate::map::Vertex;
+use crate::subproblem::{ROOT, Subproblem};
+use crate::tuning::{OVERTIME, OVERTIME_GAP, PATIENCE};
+use local::{Checkpoint, Options, Run};
+use proof::AreaReceipt;
+use search::tasks::{Block, Output, Task};
+use search::{Archive, Cost, Failure, Instance as _};
+use serde::{Deserialize, Serialize};
+use std::io::{self, Write};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
+use steiner::{Assurance, Settings};
+
+pub const KIND: &str = "area";
+
+#[derive(Serialize, Deserialize)]
+pub struct Order {
+    pub settings: Settings,
+    /// Each vertex's parent in the incumbent.
+    pub start: Vec<Vertex>,
+    pub time_limit: Duration,
+    pub gap_ppm: Option<u32>,
+    pub threads: usize,
+    /// A window is solved only for its plan.
+    pub needs_bound: bool,
+    /// Where an earlier try stopped, if any did.
+    pub checkpoint: Option<Checkpoint>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Solved {
+    pub parents: Vec<Vertex>,
+    pub is_optimal: bool,
+    pub bound: Cost,
+    pub receipt: Option<AreaReceipt>,
+    #[serde(with = "serde_bytes")]
+    pub certificate: Vec<u8>,
+    pub checkpoint: Option<Checkpoint>,
+    pub took: Duration,
+}
+
+pub fn task(subproblem: Block, order: &Order) -> Task {
+    // Whoever made an earlier job's output may have been revoked since.
+    let is_checked = order.settings.assurance != Assurance::Plain;
+    Task::new(KIND, vec![subproblem, Block::new(encode(order))]).reusable(is_checked)
+}
+
+/// Runs an area's task, or any of the plain solver's.
+pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
+    let (KIND, [subproblem, order]) = (task.kind(), task.inputs()) else {
+        return steiner::run_task(task, interrupted);
+    };
+    let (subproblem, order): (Subproblem, Order) = (decode(subproblem.bytes())?, decode(order.bytes())?);
+    let solved = solve(&subproblem, order, interrupted)?;
+    Ok((!interrupted()).then(|| encode(&solved).into()))
+}
+
+/// `None` if its costs are too large for an instance of its own, or if it was interrupted.
+fn solve(
+    subproblem: &Subproblem,
+    order: Order,
+    interrupted: &dyn Fn() -> bool,
+) -> Result<Option<Solved>, Failure> {
+    let (began, file) = (Instant::now(), subproblem.file().into_bytes());
+    let parsed =
+        steiner::Instance::parse(&[&subproblem.start(&order.start), &file[..]].concat(), order.settings);
+    let Ok(instance) = parsed.map(Arc::new) else { return Ok(None) };
+    let fragments = Fragments::default();
+    let is_certified = order.settings.assurance == Assurance::Certify;
+    let archive = is_certified.then(|| Archive::new(fragments.clone(), u64::MAX));
+    let options = Options { threads: order.threads, ..Options::default() };
+    let run = Run::new(instance.clone(), &options, order.gap_ppm, archive.clone(), order.checkpoint)?;
+    let own = |cost: Cost| cost.saturating_sub(instance.offset());
+    // One area with a poor bound would spoil the whole map's.
+    let lacks_bound = || {
+        let view = run.view();
+        view.best
+            .is_none_or(|best| (own(view.lower_bound) as f64) < own(best.cost) as f64 * (1.0 - OVERTIME_GAP))
+    };
+    let has_time = || {
+        began.elapsed() < order.time_limit
+            || order.needs_bound && began.elapsed() < order.time_limit * OVERTIME && lacks_bound()
+    };
+    run.finish(PATIENCE, || !interrupted() && has_time())?;
+    if interrupted() {
+        return Ok(None);
+    }
+
+    let view = run.view();
+    let is_optimal = view.best.as_ref().is_some_and(|best| best.cost <= view.lower_bound);
+    let edges = view.best.and_then(|best| instance.edges_of(&best.bytes));
+    let parents = edges.map_or(order.start, |edges| {
+        let count = subproblem.vertices.len() + 1;
+        let ends = edges.into_iter().map(|(from, to, _)| [from - 1, to - 1]);
+        let ends = Vec::from_iter(ends.filter(|ends| ends.iter().all(|&end| (end as usize) < count)));
+        directed_from(count, &[ROOT], &ends).split_off(1)
+    });
+    let reading = instance.checkers_reading().transpose()?;
+    let mut certificate = run.preamble(&|| !interrupted())?.unwrap_or_default();
+    if let Some(archive) = archive.filter(|_| !certificate.is_empty()) {
+        certificate
+            .extend(&fragments.0.lock().unwrap_or_else(PoisonError::into_inner)[archive.start() as usize..]);
+    }
+    let goes_on = order.needs_bound && !is_optimal && !is_certified && order.gap_ppm.is_none();
+    Ok(Some(Solved {
+        parents,
+        is_optimal,
+        bound: own(view.lower_bound),
+        receipt: reading.map(|area| AreaReceipt::issue(&file, &area, view.lower_bound)),
+        certificate,
+        checkpoint: goes_on.then(|| run.checkpoint()),
+        took: began.elapsed(),
+    }))
+}
+
+#[derive(Clone, Default)]
+struct Fragments(Arc<Mutex<Vec<u8>>>);
+
+impl Write for Fragments {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,129 @@
+//! Cuts a subproblem out of the map, and reads its solution back.
+
+use crate::forest::{Change, Forest};
+use crate::map::{MUST, Map, NONE, Vertex};
+use crate::subproblem::{ROOT, Site, Subproblem};
+use crate::subtours::{Pool, distinct, holds};
+use crate::tuning::IDLE_STREETS_PER_HOP;
+use crate::watershed::{Area, Watershed};
+use rustc_hash::{FxHashMap, FxHashSet};
+use search::Cost;
+
+/// What windows are cut from.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub map: &'a Map,
+    pub forest: &'a Forest,
+    /// With these, a window lies in one area, pays the prices and takes the outside for its root.
+    /// Without, it is a part of the true problem.
+    pub relaxed: Option<(Area, &'a Watershed, &'a Pool)>,
+}
+
+/// What a subproblem's vertices are on the map. Each list leaves out the root.
+pub struct Window {
+    vertices: Vec<Vertex>,
+    /// The vertex that each would be fed from, if its parent were the root.
+    feeders: Vec<Vertex>,
+    /// Their parents in the incumbent.
+    pub start: Vec<Vertex>,
+}
+
+impl Window {
+    pub fn changes(&self, forest: &Forest, parents: &[Vertex]) -> Vec<Change> {
+        let change = |((&head, &feeder), &parent): ((&Vertex, &Vertex), &Vertex)| {
+            let new = if parent == ROOT { Some(&feeder) } else { self.vertices.get(parent as usize - 1) };
+            Change { head, old: forest.parent(head), new: new.map_or(NONE, |&new| new) }
+        };
+        let all = self.vertices.iter().zip(&self.feeders).zip(parents).map(change);
+        all.filter(|change| change.old != change.new).collect()
+    }
+}
+
+impl Scene<'_> {
+    fn has(&self, vertex: Vertex) -> bool {
+        self.relaxed.is_none_or(|(area, watershed, _)| watershed.area(vertex) == area)
+    }
+
+    fn neighbours(&self, vertex: Vertex) -> impl Iterator<Item = Vertex> {
+        self.map.neighbours(vertex).iter().map(|next| next.vertex).filter(|&next| self.has(next))
+    }
+
+    pub fn whole(&self, members: &[Vertex]) -> (Subproblem, Window) {
+        self.cut_out(members.to_vec(), &|_| true)
+    }
+
+    /// Only what is within so many streets of the seeds may be laid, or change its drop. The ways from there to the
+    /// exchanges may be cut too, or fed from their other end.
+    pub fn around(&self, seeds: &[Vertex], hops: usize) -> (Subproblem, Window) {
+        let free = self.near(seeds, hops);
+        let mut kept = free.clone();
+        for mut vertex in free.iter().flat_map(|&vertex| self.neighbours(vertex)) {
+            while self.forest.is_laid(vertex) && !self.map.is_group(vertex) && kept.insert(vertex) {
+                vertex = self.forest.parent(vertex);
+            }
+        }
+        self.cut_out(distinct(kept.into_iter()), &|vertex| free.contains(&vertex))
+    }
+
+    fn near(&self, seeds: &[Vertex], hops: usize) -> FxHashSet<Vertex> {
+        let is_group = |vertex: &Vertex| self.map.is_group(*vertex);
+        let (groups, junctions): (Vec<_>, Vec<_>) =
+            seeds.iter().filter(|&&seed| self.has(seed)).partition(|&it| is_group(it));
+        let mut free = FxHashSet::from_iter(groups.iter().copied());
+        let mut rings = vec![Vec::new(); hops * IDLE_STREETS_PER_HOP + 1];
+        rings[0].extend(junctions.into_iter().chain(groups.iter().flat_map(|&group| self.neighbours(group))));
+        for distance in 0..rings.len() {
+            for vertex in std::mem::take(&mut rings[distance]) {
+                if !free.insert(vertex) {
+                    continue;
+                }
+                for next in self.neighbours(vertex) {
+                    let is_laid = self.forest.is_laid(vertex) && self.forest.is_laid(next);
+                    let length = if is_laid { IDLE_STREETS_PER_HOP } else { 1 };
+                    if is_group(&next) {
+                        free.insert(next);
+                    } else if let Some(ring) = rings.get_mut(distance + length) {
+                        ring.push(next);
+                    }
+                }
+            }
+        }
+        free
+    }
+
+    fn cut_out(&self, mut vertices: Vec<Vertex>, is_free: &dyn Fn(Vertex) -> bool) -> (Subproblem, Window) {
+        let Self { map, forest, relaxed } = *self;
+        vertices.retain(|&vertex| !forest.is_exchange(vertex));
+        let numbers: FxHashMap<Vertex, Vertex> = vertices.iter().copied().zip(1..).collect();
+        let (mut subproblem, mut feeders, mut start) = (Subproblem::default(), Vec::new(), Vec::new());
+        for (number, &vertex) in (1..).zip(&vertices) {
+            let (parent, is_free) = (forest.parent(vertex), is_free(vertex));
+            let subtours = Vec::from_iter(relaxed.into_iter().flat_map(|(.., pool)| pool.priced_at(vertex)));
+            let mut feed: Option<(Cost, bool, Vertex)> = None;
+            for next in map.neighbours(vertex).iter().filter(|next| is_free || next.vertex == parent) {
+                let charges = subtours.iter().filter(|subtour| holds(subtour, next.vertex));
+                let cost = next.cost + charges.map(|subtour| subtour.price).sum::<Cost>();
+                if let Some(&other) = numbers.get(&next.vertex) {
+                    let ends = [number.min(other), number.max(other)];
+                    subproblem.edges.extend((other != number).then_some((ends, cost)));
+                } else if forest.is_exchange(next.vertex)
+                    || !self.has(next.vertex) && !map.is_group(next.vertex)
+                {
+                    feed = feed.into_iter().chain([(cost, next.vertex != parent, next.vertex)]).min();
+                }
+            }
+            subproblem.edges.extend(feed.map(|(cost, ..)| ([ROOT, number], cost)));
+            feeders.push(feed.map_or(NONE, |(.., feeder)| feeder));
+            start.push(if parent == NONE { NONE } else { numbers.get(&parent).map_or(ROOT, |&it| it) });
+
+            let bonuses =
+                subtours.iter().filter(|subtour| subtour.sink != vertex).map(|subtour| subtour.price);
+            let is_held = !is_free && forest.children(map, vertex).any(|child| !numbers.contains_key(&child));
+            let prize = if is_held { MUST } else { bonuses.fold(map.prize(vertex), Cost::saturating_add) };
+            subproblem.vertices.push(Site::new(prize, map.is_group(vertex)));
+        }
+        subproblem.edges.sort_unstable();
+        subproblem.edges.dedup_by_key(|&mut (ends, _)| ends);
+        (subproblem, Window { vertices, feeders, start })
+    }
+}

@@ -1,0 +1,83 @@
+use crate::maps::{certificate, divided, optimum, parse, seeds, town};
+use proof::Proved;
+use search::{Cheapest, Context, Cost, Instance, Presolved, Slice, Solution};
+use std::sync::Arc;
+use steiner::Assurance;
+
+#[test]
+fn the_areas_prove_the_optimum_of_the_whole() {
+    for seed in seeds(60) {
+        let (file, assurance) = (town(seed), [Assurance::Verify, Assurance::Plain][seed as usize % 4 / 3]);
+        let whole = optimum(parse(&file, Assurance::Verify), 1);
+        assert_eq!(optimum(divided(&file, assurance), 1 + seed as usize % 2), whole, "seed {seed}");
+    }
+}
+
+#[test]
+fn their_certificate_shows_it() {
+    for seed in seeds(20) {
+        let file = town(seed);
+        let whole = optimum(parse(&file, Assurance::Verify), 1).map_or(Proved::Infeasible, Proved::Optimum);
+        let read = proof::Instance::parse(file.as_bytes()).unwrap();
+        assert_eq!(
+            proof::check(&read, &mut &certificate(&file)[..], 1 + seed as usize % 3),
+            Ok(whole),
+            "seed {seed}"
+        );
+    }
+}
+
+#[derive(Default)]
+struct Witness {
+    trees: Cheapest,
+    bounds: Vec<Cost>,
+}
+
+impl Context for Witness {
+    fn cutoff(&self) -> Cost {
+        self.trees.cutoff()
+    }
+
+    fn best(&self) -> Option<Arc<Solution>> {
+        self.trees.best()
+    }
+
+    fn offer(&mut self, solution: Solution) {
+        self.trees.offer(solution);
+    }
+
+    fn raise_bound(&mut self, bound: Cost) {
+        self.bounds.push(bound);
+    }
+
+    fn interrupted(&self) -> bool {
+        false
+    }
+}
+
+/// Each planner lives for one round of areas and its rehearsals.
+#[test]
+fn planners_that_die_in_turn_reach_it_and_show_no_bound_above_it() {
+    let mut deaths = 0;
+    for seed in seeds(20) {
+        let file = town(seed);
+        let Some(whole) = optimum(parse(&file, Assurance::Verify), 1) else { continue };
+        let (instance, witness) = (divided(&file, Assurance::Verify), &mut Witness::default());
+        let mut planner = instance.presolver(0);
+        let plan = loop {
+            match planner.run(1, witness).unwrap() {
+                Slice::Bookmark(place) | Slice::Draft(place) => {
+                    (planner, deaths) = (instance.presolver(deaths), deaths + 1);
+                    planner.follow(&place).unwrap();
+                }
+                Slice::Done(Presolved::Plan(plan)) => break plan,
+                Slice::Done(Presolved::Infeasible) => panic!("seed {seed} has a plan"),
+                Slice::Paused => {}
+            }
+        };
+        assert_eq!(instance.open(&plan).unwrap().fixed_cost(), whole, "seed {seed}");
+        assert!(witness.bounds.iter().all(|&bound| bound <= whole), "seed {seed}");
+        assert_eq!(witness.bounds.last(), Some(&whole), "seed {seed}");
+    }
+    assert!(deaths > 30);
+}
