@@ -1,10 +1,11 @@
-//! Where the work stands before a round of areas. Whoever goes on from it posts the same tasks, and so finds their outputs.
+//! Where the work stands before a long round. Whoever goes on from it posts the same tasks, and so finds their outputs.
 
 use crate::bounding::Knowledge;
 use crate::codec::{damaged, decode, encode};
 use crate::division::Division;
 use crate::forest::Forest;
 use crate::map::{Map, NONE, Vertex};
+use crate::rehearsal::Phase;
 use crate::subtours::is_tight;
 use crate::watershed::Area;
 use proof::format::Subtour;
@@ -22,11 +23,11 @@ pub struct Bookmark {
     areas: Vec<Area>,
     subtours: Vec<Subtour>,
     pub known: Knowledge,
-    pub is_first: bool,
+    pub phase: Phase,
 }
 
 impl Bookmark {
-    pub fn write(division: &Division, known: &Knowledge, is_first: bool) -> Vec<u8> {
+    pub fn write(division: &Division, known: &Knowledge, phase: Phase) -> Vec<u8> {
         let Division { map, forest, .. } = division;
         let place = |vertex: Vertex| {
             let found = map.neighbours(vertex).iter().position(|next| next.vertex == forest.parent(vertex));
@@ -37,7 +38,7 @@ impl Bookmark {
             areas: division.watershed.areas_of_exchanges().to_vec(),
             subtours: division.pool.priced(),
             known: known.iter().map(|(name, own)| (*name, own.without_work())).collect(),
-            is_first,
+            phase,
         };
         [MARK, &encode(&own)].concat()
     }

@@ -3,10 +3,11 @@
 use crate::codec::encode;
 use crate::division::Division;
 use crate::forest::Change;
+use crate::moves;
 use crate::round::Outputs;
 use crate::subproblem::Subproblem;
-use crate::task::{self, Order, Solved};
-use crate::tuning::{AREA_TIME, FIRST_GAP_PPM, MOST_DOUBLINGS};
+use crate::task::{self, Order};
+use crate::tuning::{AREA_TIME, MOST_DOUBLINGS, THREADS_PER_DUE};
 use crate::window::Window;
 use proof::AreaReceipt;
 use rayon::prelude::*;
@@ -56,8 +57,6 @@ pub struct Means {
     pub settings: Settings,
     /// Those that a few large areas may divide among them.
     pub threads: usize,
-    /// The first round only has to find a good plan.
-    pub is_first: bool,
 }
 
 impl Bounding {
@@ -68,7 +67,7 @@ impl Bounding {
             let (subproblem, window): (Subproblem, _) =
                 division.scene(Some(division.watershed.area(members[0]))).whole(members);
             // A cheaper way from the root is a move that needs no solver to be seen.
-            let is_fed_as_laid = window.changes(&division.forest, &window.start).is_empty();
+            let is_fed_as_laid = window.changes(&window.start).is_empty();
             let cost = if is_fed_as_laid { subproblem.cost(&window.start) } else { Cost::MAX };
             (Block::new(encode(&subproblem)), window, subproblem.site_count(), cost)
         };
@@ -90,8 +89,8 @@ impl Bounding {
                 start: window.start.clone(),
                 time_limit: AREA_TIME.for_sites(sites)
                     * (1 << own.map_or(0, |own| own.timeouts.min(MOST_DOUBLINGS))),
-                gap_ppm: means.is_first.then_some(FIRST_GAP_PPM),
-                threads: (means.threads * sites / open_sites.max(1)).max(1),
+                threads: (THREADS_PER_DUE * means.threads * sites / open_sites.max(1))
+                    .clamp(1, means.threads),
                 needs_bound: true,
                 checkpoint: own.and_then(|own| own.checkpoint.clone()),
             };
@@ -107,24 +106,32 @@ impl Bounding {
         (Self { division, names, largest_share }, tasks)
     }
 
-    /// Keeps the bounds, and returns what each area would change. `None` if one was refused.
-    pub fn learn(
-        division: &Division,
-        known: &mut Knowledge,
-        outputs: Outputs<Note>,
-        is_first: bool,
-    ) -> Option<Vec<Vec<Change>>> {
-        let learn = |(note, solved): (Note, Option<Solved>)| {
-            let (solved, own) = (solved?, known.entry(note.name).or_default());
-            own.timeouts += u32::from(!solved.is_optimal && !is_first);
+    /// Keeps the bounds, and gives the division what each area would change. False if one was refused.
+    pub fn learn(division: &mut Division, known: &mut Knowledge, outputs: Outputs<Note>) -> bool {
+        let members = division.watershed.members();
+        let of_area = BTreeMap::from_iter(members.iter().map(|own| (division.watershed.area(own[0]), own)));
+        let mut wishes = Vec::new();
+        for (Note { name, window }, solved) in outputs {
+            let (Some(solved), own) = (solved, known.entry(name).or_default()) else { return false };
+            own.timeouts += u32::from(!solved.is_optimal);
             own.checkpoint = solved.checkpoint;
             if solved.bound >= own.bound {
                 (own.bound, own.receipt, own.certificate) =
                     (solved.bound, solved.receipt, solved.certificate);
             }
-            Some(note.window.changes(&division.forest, &solved.parents))
-        };
-        outputs.into_iter().map(learn).collect()
+            let changes = window.changes(&solved.parents);
+            let Some(first) = changes.first() else { continue };
+            if window.is_still(of_area[&division.watershed.area(first.head)], &division.forest) {
+                wishes.push(changes);
+            } else {
+                // Rehearsals have changed the area meanwhile. They will find these moves again.
+                division.stirred.extend(changes.iter().map(|change| change.head));
+            }
+        }
+        let split = |changes: &Vec<Change>| moves::split(&division.forest, changes);
+        let moves = wishes.par_iter().flat_map_iter(split).map(|changes| (changes, true)).collect();
+        division.learn(moves);
+        true
     }
 
     fn each<'a>(&'a self, known: &'a Knowledge) -> impl Iterator<Item = &'a Known> {

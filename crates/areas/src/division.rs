@@ -10,7 +10,6 @@ use crate::window::Scene;
 use proof::format::Subtour;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeMap;
 
 pub struct Division {
     pub map: Map,
@@ -55,22 +54,22 @@ impl Division {
         Scene { map: &self.map, forest: &self.forest, relaxed }
     }
 
-    /// Those of these vertices that are on a border, by the areas on its two sides.
-    pub fn borders(
-        &self,
-        vertices: impl ParallelIterator<Item = Vertex>,
-    ) -> BTreeMap<[Area; 2], Vec<Vertex>> {
-        let sides = |vertex| {
-            let own = self.watershed.area(vertex);
-            self.watershed
-                .beside(&self.map, vertex)
-                .map(move |other| ([own.min(other), own.max(other)], vertex))
-        };
-        let mut borders = BTreeMap::<_, Vec<_>>::new();
-        for (areas, vertex) in vertices.flat_map_iter(sides).collect::<Vec<_>>() {
-            borders.entry(areas).or_default().push(vertex);
+    pub fn stir_borders(&mut self) {
+        let borders =
+            self.map.vertices().into_par_iter().filter(|&it| self.watershed.is_on_border(&self.map, it));
+        self.stirred.par_extend(borders);
+    }
+
+    /// Makes changes all over the map at once, and mends what they break. There must be no prices yet.
+    pub fn mend(&mut self, changes: impl Iterator<Item = Change>) {
+        let mut wishes = self.forest.parents().to_vec();
+        changes.for_each(|change| wishes[change.head as usize] = change.new);
+        if let Some(forest) = Forest::mended(&self.map, &wishes).filter(|it| it.cost() < self.forest.cost()) {
+            let is_seam = |&at: &Vertex| forest.is_laid(at) != (wishes[at as usize] != NONE);
+            self.stirred = self.map.vertices().filter(is_seam).collect();
+            self.watershed = Watershed::new(&self.map, &forest, self.watershed.areas_of_exchanges().to_vec());
+            self.forest = forest;
         }
-        borders
     }
 
     /// Takes moves that were all found for the present plan. Those that are real improve it, and the rest need prices.
@@ -126,7 +125,7 @@ impl Division {
         stale.extend(self.pool.moves_at(heads.clone().chain(moved.iter().copied())));
         stale.into_iter().for_each(|id| self.pool.drop_move(id));
         self.retire(self.pool.subtours_at(heads.chain(moved.iter().copied())));
-        let is_on_border = |&vertex: &Vertex| self.watershed.beside(&self.map, vertex).next().is_some();
+        let is_on_border = |&vertex: &Vertex| self.watershed.is_on_border(&self.map, vertex);
         self.stirred.extend(moved.into_iter().filter(is_on_border).chain(tails));
     }
 

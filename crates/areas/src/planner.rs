@@ -1,21 +1,19 @@
-//! Rounds of areas, with rehearsals of their borders in between, until the incumbent is optimal in every area.
+//! Rounds of windows and rounds of areas, side by side, until the incumbent is optimal in every area.
 
 use crate::bookmark::Bookmark;
 use crate::bounding::{self, Bounding, Knowledge, Means};
 use crate::codec::damaged;
 use crate::division::Division;
-use crate::forest::{Change, Forest};
+use crate::forest::Forest;
 use crate::map::{Map, NONE};
-use crate::moves;
 use crate::plan::{self, Proved};
-use crate::rehearsal::{self, Rehearsal};
+use crate::rehearsal::{self, Phase, Rehearsal};
 use crate::round::{Outputs, Round};
 use crate::tuning::{LEAST_REHEARSAL, REHEARSAL_PER_ROUND};
 use rayon::ThreadPool;
-use rayon::prelude::*;
-use search::{Context, Cost, Failure, Instance as _, Presolved, Slice};
+use search::{Context, Cost, Failure, Instance as _, Presolved, Slice, WORKER_STACK_BYTES};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use steiner::{Assurance, Settings};
 
 pub struct Planner {
@@ -23,26 +21,25 @@ pub struct Planner {
     division: Division,
     known: Knowledge,
     rehearsal: Rehearsal,
-    stage: Stage,
-    is_first: bool,
-    /// When rehearsals give way to the next round of areas, though they could go on.
-    rehearsed_by: Instant,
+    windows: Option<Round<rehearsal::Note>>,
+    areas: Option<(Bounding, Round<bounding::Note>)>,
+    /// It has just given a bookmark, and the round that belongs to that comes next.
+    is_marked: bool,
+    /// Whether the last round of windows left most workers idle.
+    is_in_tail: bool,
+    /// A round of areas begins beside rehearsals that are in their tail from the first of these on, and beside any from the second.
+    areas_due: [Instant; 2],
+    born: Instant,
     /// The cost of the last plan that it offered.
     offered: Cost,
     /// The share of the sites above which one area makes dividing useless.
     most_share: f64,
 }
 
-enum Stage {
-    Pricing,
-    Rehearsing(Round<rehearsal::Note>),
-    /// The bookmark for the next round of areas has been given.
-    Marked,
-    Bounding(Bounding, Round<bounding::Note>, Instant),
-}
-
 /// `None` means that the map had better be solved whole.
 pub type Step = Result<Option<Slice>, Failure>;
+
+const GO_ON: Step = Ok(Some(Slice::Paused));
 
 impl Planner {
     /// From the best plan that is held, or else from a spanning forest.
@@ -52,18 +49,16 @@ impl Planner {
         pool: &ThreadPool,
         most_share: f64,
     ) -> Option<Self> {
+        read_beside(&instance);
         let held = context.best();
         let division = pool.install(|| {
-            let map = Map::new(instance.clone());
+            let map = Map::new(instance);
             let held = held.and_then(|best| Forest::of_solution(&map, &best));
             let forest = held.or_else(|| Forest::mended(&map, &vec![NONE; map.vertices().len()]))?;
             let areas = (0..map.exchanges().len() as u32).collect();
             Some(Division::new(map, forest, areas, Vec::new()))
         })?;
-        Some(Self {
-            stage: Stage::Pricing,
-            ..Self::new(instance, division, Knowledge::new(), true, most_share)
-        })
+        Some(Self { is_marked: false, ..Self::new(division, Knowledge::new(), Phase::Tiles(0), most_share) })
     }
 
     pub fn resume(
@@ -72,31 +67,23 @@ impl Planner {
         pool: &ThreadPool,
         most_share: f64,
     ) -> Result<Self, Failure> {
-        let division = pool.install(|| bookmark.division(Map::new(instance.clone())))?;
-        Ok(Self::new(instance, division, bookmark.known, bookmark.is_first, most_share))
+        read_beside(&instance);
+        let division = pool.install(|| bookmark.division(Map::new(instance)))?;
+        Ok(Self::new(division, bookmark.known, bookmark.phase, most_share))
     }
 
-    fn new(
-        instance: Arc<steiner::Instance>,
-        division: Division,
-        known: Knowledge,
-        is_first: bool,
-        most_share: f64,
-    ) -> Self {
-        // The checker takes seconds to read a large file. If there is no thread for that, its first use reads it.
-        let unread = instance.clone();
-        _ = std::thread::Builder::new()
-            .stack_size(search::WORKER_STACK_BYTES)
-            .spawn(move || drop(unread.checkers_reading()));
-        let (rehearsal, stage, rehearsed_by) = (Rehearsal::default(), Stage::Marked, Instant::now());
+    fn new(division: Division, known: Knowledge, phase: Phase, most_share: f64) -> Self {
         Self {
-            instance,
+            instance: division.map.instance.clone(),
             division,
             known,
-            rehearsal,
-            stage,
-            is_first,
-            rehearsed_by,
+            rehearsal: Rehearsal::new(phase),
+            windows: None,
+            areas: None,
+            is_marked: true,
+            is_in_tail: false,
+            areas_due: [Instant::now(); 2],
+            born: Instant::now(),
             offered: Cost::MAX,
             most_share,
         }
@@ -110,118 +97,118 @@ impl Planner {
     }
 
     pub fn step(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
-        match &mut self.stage {
-            Stage::Pricing => return Ok(Some(self.price(context, pool))),
-            Stage::Rehearsing(round) => {
-                if let Some(outputs) = round.advance(context)? {
-                    trace("windows", &outputs);
-                    pool.install(|| self.rehearsal.learn(&mut self.division, outputs));
-                    self.stage = Stage::Pricing;
-                }
+        if let Some(round) = &mut self.windows {
+            round.help(context)?;
+            if let Some(outputs) = round.outputs()? {
+                self.end_windows(outputs, context, pool);
             }
-            Stage::Marked => return self.post_areas(context, pool),
-            Stage::Bounding(_, round, _) => {
-                if let Some(outputs) = round.advance(context)? {
-                    trace("areas", &outputs);
-                    return self.end_round(outputs, context, pool);
-                }
-            }
+            return GO_ON;
         }
-        Ok(Some(Slice::Paused))
-    }
-
-    fn price(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Slice {
-        let began = Instant::now();
+        if let Some((_, round)) = &mut self.areas
+            && let Some(outputs) = round.outputs()?
+        {
+            return self.end_areas(outputs, context, pool);
+        }
+        if std::mem::take(&mut self.is_marked) {
+            if self.rehearsal.phase == Phase::Prices {
+                return self.post_areas(context, pool);
+            }
+            self.post_windows(context, pool);
+            return GO_ON;
+        }
         while pool.install(|| self.division.reprice()) {
             if context.wants_pause() || context.interrupted() {
-                return Slice::Paused;
+                return GO_ON;
             }
         }
-        tracing::trace!(took = ?began.elapsed(), cost = self.division.forest.cost(), "priced");
-        // A conflict that is left would only come back, after a whole round.
-        if Instant::now() < self.rehearsed_by || !self.division.conflicts.is_empty() {
-            let settings = self.settings();
-            let tasks = pool.install(|| self.rehearsal.tasks(&mut self.division, settings));
-            if !tasks.is_empty() {
-                self.stage = Stage::Rehearsing(Round::post(tasks, context));
-                return Slice::Paused;
+        let is_bookmark_due = match self.rehearsal.phase {
+            Phase::Tiles(_) => true,
+            Phase::Joints(_) => false,
+            // A conflict that a bookmark left out would only come back, after a whole round.
+            Phase::Prices => {
+                let is_due = Instant::now() >= self.areas_due[usize::from(!self.is_in_tail)];
+                is_due && self.areas.is_none() && self.division.conflicts.is_empty()
             }
+        };
+        if !is_bookmark_due && self.post_windows(context, pool) {
+            return GO_ON;
+        } else if let Some((_, round)) = &mut self.areas {
+            return round.help(context).and(GO_ON);
         }
-        self.stage = Stage::Marked;
-        Slice::Bookmark(pool.install(|| Bookmark::write(&self.division, &self.known, self.is_first)))
+        self.is_marked = true;
+        Ok(Some(Slice::Bookmark(
+            pool.install(|| Bookmark::write(&self.division, &self.known, self.rehearsal.phase)),
+        )))
+    }
+
+    /// Returns false if the rehearsals are over.
+    fn post_windows(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> bool {
+        let settings = self.settings();
+        let tasks = pool.install(|| self.rehearsal.tasks(&mut self.division, settings));
+        if tasks.is_empty() && self.rehearsal.phase == Phase::Prices {
+            return false;
+        }
+        self.windows = Some(Round::post("windows", tasks, context));
+        if matches!(self.rehearsal.phase, Phase::Tiles(_) | Phase::Joints(0)) {
+            self.offer(context);
+        }
+        true
+    }
+
+    fn end_windows(&mut self, outputs: Outputs<rehearsal::Note>, context: &dyn Context, pool: &ThreadPool) {
+        self.windows = None;
+        let is_planning = self.rehearsal.phase != Phase::Prices;
+        self.is_in_tail = !is_planning && outputs.len() < pool.current_num_threads() + context.helpers();
+        pool.install(|| self.rehearsal.learn(&mut self.division, outputs));
+        tracing::debug!(cost = self.division.forest.cost(), at = ?self.born.elapsed(), "learnt");
+        if is_planning {
+            self.areas_due[1] = Instant::now() + LEAST_REHEARSAL.max(self.born.elapsed());
+        }
     }
 
     fn post_areas(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
         // Another machine may have fewer threads, and they are not this job's to take.
         let threads = if context.helpers() == 0 { pool.current_num_threads() } else { 1 };
-        let means = Means { settings: self.settings(), threads, is_first: self.is_first };
+        let means = Means { settings: self.settings(), threads };
         let (bounding, tasks) = pool.install(|| Bounding::new(&self.division, &mut self.known, means));
         if tasks.is_empty() {
             return self.conclude(bounding).map(|plan| Some(Slice::Done(Presolved::Plan(plan))));
-        } else if bounding.largest_share > self.most_share {
-            self.offer(context);
-            return Ok(None);
         }
-        self.stage = Stage::Bounding(bounding, Round::post(tasks, context), Instant::now());
-        // This passes the tasks on, so that others work while the plan is verified.
-        context.interrupted();
+        let is_lopsided = bounding.largest_share > self.most_share;
+        self.areas = (!is_lopsided).then(|| (bounding, Round::post("areas", tasks, context)));
         self.offer(context);
-        Ok(Some(Slice::Paused))
+        if is_lopsided { Ok(None) } else { GO_ON }
     }
 
-    fn offer(&mut self, context: &mut dyn Context) {
-        if self.division.forest.cost() < self.offered {
-            self.offered = self.division.forest.cost();
-            self.division.forest.solution(&self.division.map).into_iter().for_each(|it| context.offer(it));
-        }
-    }
-
-    fn end_round(
+    fn end_areas(
         &mut self,
         outputs: Outputs<bounding::Note>,
         context: &mut dyn Context,
         pool: &ThreadPool,
     ) -> Step {
-        let Stage::Bounding(bounding, _, began) = std::mem::replace(&mut self.stage, Stage::Pricing) else {
-            return Ok(Some(Slice::Paused));
-        };
-        let Some(changes) = Bounding::learn(&self.division, &mut self.known, outputs, self.is_first) else {
+        let Some((bounding, round)) = self.areas.take() else { return GO_ON };
+        if !pool.install(|| Bounding::learn(&mut self.division, &mut self.known, outputs)) {
             return Ok(None);
-        };
+        }
         let receipts = bounding.receipts(&self.known);
         let checked = pool.install(|| plan::checked_bound(&self.instance, &bounding.division, &receipts))?;
-        let claimed = bounding.bound(&self.known);
-        context.raise_bound(checked.unwrap_or(claimed + self.instance.offset()));
-        let before = self.division.forest.cost();
-        if std::mem::take(&mut self.is_first) {
-            pool.install(|| self.put_together(changes.concat()));
-        } else {
-            let forest = &self.division.forest;
-            let moves: Vec<_> =
-                pool.install(|| changes.par_iter().flat_map_iter(|it| moves::split(forest, it)).collect());
-            self.division.learn(moves.into_iter().map(|changes| (changes, true)).collect());
-        }
-        let (cost, subtours) = (self.division.forest.cost(), bounding.division.subtours.len());
-        tracing::debug!(before, cost, bound = claimed, subtours, took = ?began.elapsed(), "a round of areas");
+        let (cost, bound) = (self.division.forest.cost(), bounding.bound(&self.known));
+        context.raise_bound(checked.unwrap_or(bound + self.instance.offset()));
+        tracing::debug!(cost, bound, subtours = bounding.division.subtours.len(), at = ?self.born.elapsed(), "bounded");
         self.offer(context);
-        self.rehearsed_by =
-            Instant::now() + LEAST_REHEARSAL.max(began.elapsed().mul_f64(REHEARSAL_PER_ROUND));
-        Ok(Some(Slice::Paused))
+        let rest = LEAST_REHEARSAL.max(round.posted.elapsed());
+        (self.is_in_tail, self.areas_due) =
+            (false, REHEARSAL_PER_ROUND.map(|share| Instant::now() + rest.mul_f64(share)));
+        GO_ON
     }
 
-    /// The first plan is poor, so nearly all of it changes. Each area has counted on its neighbours for nothing.
-    fn put_together(&mut self, changes: Vec<Change>) {
-        let mut wishes = self.division.forest.parents().to_vec();
-        changes.iter().for_each(|change| wishes[change.head as usize] = change.new);
-        let mut seams = Vec::new();
-        let mended = Forest::mended(&self.division.map, &wishes);
-        if let Some(forest) = mended.filter(|forest| forest.cost() < self.division.forest.cost()) {
-            let is_unwished = |&at: &u32| forest.is_laid(at) != (wishes[at as usize] != NONE);
-            seams.extend(self.division.map.vertices().filter(is_unwished));
-            let areas = self.division.watershed.areas_of_exchanges().to_vec();
-            self.division = Division::new(Map::new(self.instance.clone()), forest, areas, Vec::new());
+    fn offer(&mut self, context: &mut dyn Context) {
+        if self.division.forest.cost() < self.offered {
+            // This passes on the tasks that were just posted, so that others work while the plan is verified.
+            context.interrupted();
+            self.offered = self.division.forest.cost();
+            self.division.forest.solution(&self.division.map).into_iter().for_each(|it| context.offer(it));
         }
-        self.rehearsal = Rehearsal::first(&self.division, seams);
     }
 
     fn conclude(&self, bounding: Bounding) -> Result<Vec<u8>, Failure> {
@@ -236,10 +223,10 @@ impl Planner {
     }
 }
 
-/// These lines of the log add up to the work, and to the critical path.
-fn trace<Note>(kind: &str, outputs: &Outputs<Note>) {
-    let solved = || outputs.iter().filter_map(|(_, solved)| solved.as_ref());
-    let (work, longest) = (solved().map(|it| it.took).sum::<Duration>(), solved().map(|it| it.took).max());
-    let open = solved().filter(|it| !it.is_optimal).count();
-    tracing::debug!(kind, count = outputs.len(), open, ?work, longest = ?longest.unwrap_or_default(), "solved");
+/// The checker takes seconds to read a large file. If there is no thread for that, its first use reads it.
+fn read_beside(instance: &Arc<steiner::Instance>) {
+    let instance = instance.clone();
+    _ = std::thread::Builder::new()
+        .stack_size(WORKER_STACK_BYTES)
+        .spawn(move || drop(instance.checkers_reading()));
 }

@@ -1,26 +1,37 @@
-//! Small windows find most of an area's moves, at a fraction of what solving the area costs.
+//! Small windows find the plan and most of an area's moves, at a fraction of what solving the area costs.
 
 use crate::codec::encode;
 use crate::division::{Conflict, Division};
-use crate::map::Vertex;
+use crate::forest::{self, Change};
+use crate::map::{Map, Vertex};
 use crate::moves;
 use crate::round::Outputs;
 use crate::subtours::distinct;
-use crate::task::{self, Order};
-use crate::tuning::{JOINT_HOPS, JOINT_PASSES, SPOT_HOPS, STRIP_HOPS, WINDOW_TIME};
+use crate::task::{self, Order, Solved};
+use crate::tuning::{
+    JOINT_HOPS, JOINT_PASSES, SPOT_HOPS, STRIP_HOPS, TILE_HOPS, TILE_JUNCTIONS, TILE_PASSES, WINDOW_TIME,
+};
 use crate::watershed::Area;
 use crate::window::Window;
 use rayon::prelude::*;
 use search::tasks::{Block, Task};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use steiner::{Assurance, Settings};
 
-#[derive(Default)]
+/// Each counts its rounds from 0.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// The true problem is solved tile by tile, all over the map.
+    Tiles(usize),
+    /// Then along the borders and where the tiles disagreed, and again where that has changed the plan.
+    Joints(usize),
+    /// Areas look for moves at their prices.
+    Prices,
+}
+
 pub struct Rehearsal {
-    /// Where the true problem is to be solved, on both sides of a border.
-    joints: Vec<Vec<Vertex>>,
-    /// How often the borders that those change are looked at again.
-    passes: usize,
+    pub phase: Phase,
     /// Where a move may pay, that no wide window has looked at since.
     unseen: Vec<Vertex>,
 }
@@ -38,109 +49,137 @@ struct Wish {
     conflict: Option<Conflict>,
 }
 
+impl Wish {
+    fn new(area: Option<Area>, seeds: Vec<Vertex>, hops: usize) -> Self {
+        Self { area, seeds, hops, conflict: None }
+    }
+}
+
 impl Rehearsal {
-    /// For a plan that was put together at these seams, and whose borders have no prices.
-    pub fn first(division: &Division, seams: Vec<Vertex>) -> Self {
-        let borders = division.borders(division.map.vertices().into_par_iter());
-        let mut joints = Vec::from_iter(borders.into_values());
-        joints.extend(by_area(division, seams.into_iter()).into_values());
-        Self { joints, passes: JOINT_PASSES, unseen: Vec::new() }
+    pub fn new(phase: Phase) -> Self {
+        Self { phase, unseen: Vec::new() }
     }
 
-    /// The next round's tasks. There are none once no window has anything left to find.
+    /// The next round's tasks. With prices there are none once no window has anything left to find.
     pub fn tasks(&mut self, division: &mut Division, settings: Settings) -> Vec<(Task, Note)> {
-        let wishes =
-            if self.passes > 0 { self.joint_wishes(division) } else { self.relaxed_wishes(division) };
-        let settings = settings.with_assurance(Assurance::Plain);
-        let task = |Wish { area, seeds, hops, conflict }| {
-            let (subproblem, window) = division.scene(area).around(&seeds, hops);
-            let order = Order {
-                settings,
-                start: window.start.clone(),
-                time_limit: WINDOW_TIME.for_sites(subproblem.site_count()),
-                gap_ppm: None,
-                threads: 1,
-                needs_bound: false,
-                checkpoint: None,
-            };
-            (
-                task::task(Block::new(encode(&subproblem)), &order),
-                Note { window, is_relaxed: area.is_some(), conflict },
-            )
+        let wishes = match self.phase {
+            Phase::Tiles(pass) => Vec::from_iter(
+                tiles(&division.map, pass).into_iter().map(|it| Wish::new(None, it, TILE_HOPS)),
+            ),
+            Phase::Joints(pass) => {
+                if pass == 0 {
+                    division.stir_borders();
+                }
+                let stirred = distinct(division.stirred.drain(..));
+                let seeds = by_area(division, stirred);
+                seeds.into_values().map(|seeds| Wish::new(None, seeds, JOINT_HOPS)).collect()
+            }
+            Phase::Prices => self.relaxed_wishes(division),
         };
-        wishes.into_par_iter().map(task).collect()
+        let (division, settings) = (&*division, settings.with_assurance(Assurance::Plain));
+        let tasks = |Wish { area, seeds, hops, mut conflict }| {
+            let windows = division.scene(area).around(&seeds, hops, conflict.is_none());
+            windows.into_iter().map(move |(subproblem, window)| {
+                let order = Order {
+                    settings,
+                    start: window.start.clone(),
+                    time_limit: WINDOW_TIME.for_sites(subproblem.site_count()),
+                    threads: 1,
+                    needs_bound: false,
+                    checkpoint: None,
+                };
+                let note = Note { window, is_relaxed: area.is_some(), conflict: conflict.take() };
+                (task::task(Block::new(encode(&subproblem)), &order), note)
+            })
+        };
+        wishes.into_par_iter().with_max_len(1).flat_map_iter(tasks).collect()
     }
 
-    fn joint_wishes(&mut self, division: &mut Division) -> Vec<Wish> {
-        let stirred = distinct(division.stirred.drain(..));
-        let near = stirred
-            .into_par_iter()
-            .flat_map_iter(|at| division.map.neighbours(at).iter().map(|it| it.vertex));
-        self.joints.extend(division.borders(near).into_values());
-        self.passes -= 1;
-        if self.joints.is_empty() {
-            self.passes = 0;
-            self.look_at_all_borders(division);
-            return self.relaxed_wishes(division);
-        }
-        self.joints
-            .drain(..)
-            .map(|seeds| Wish { area: None, seeds, hops: JOINT_HOPS, conflict: None })
-            .collect()
-    }
-
-    fn look_at_all_borders(&mut self, division: &mut Division) {
-        division
-            .stirred
-            .extend(division.borders(division.map.vertices().into_par_iter()).into_values().flatten());
-    }
-
-    /// An area gets narrow windows round its latest changes until those find nothing, and then a wide one round all.
+    /// An area gets narrow windows round its latest changes until those find nothing, and then wide ones round all.
     fn relaxed_wishes(&mut self, division: &mut Division) -> Vec<Wish> {
         let stirred = distinct(division.stirred.drain(..));
-        let spots = by_area(division, stirred.iter().copied());
+        let spots = by_area(division, stirred.clone());
         let unseen = distinct(self.unseen.drain(..).chain(stirred)).into_iter();
         let (waiting, due) = unseen.partition(|&vertex| spots.contains_key(&division.watershed.area(vertex)));
         self.unseen = waiting;
-        let strips = by_area(division, due.into_iter()).into_iter().map(|strip| (strip, STRIP_HOPS));
-        let relaxed = spots.into_iter().map(|spot| (spot, SPOT_HOPS)).chain(strips);
-        let relaxed =
-            relaxed.map(|((area, seeds), hops)| Wish { area: Some(area), seeds, hops, conflict: None });
+        let strips =
+            by_area(division, due).into_iter().map(|(area, it)| Wish::new(Some(area), it, STRIP_HOPS));
+        let spots = spots.into_iter().map(|(area, seeds)| Wish::new(Some(area), seeds, SPOT_HOPS));
         let joint = |it: Conflict| Wish {
             area: None,
             seeds: it.vertices.clone(),
             hops: JOINT_HOPS,
             conflict: Some(it),
         };
-        relaxed.chain(division.conflicts.drain(..).map(joint)).collect()
+        spots.chain(strips).chain(division.conflicts.drain(..).map(joint)).collect()
     }
 
     pub fn learn(&mut self, division: &mut Division, outputs: Outputs<Note>) {
-        let split = |(note, solved): (Note, Option<task::Solved>)| {
-            let changes = solved.map(|solved| note.window.changes(&division.forest, &solved.parents));
-            (moves::split(&division.forest, &changes.unwrap_or_default()), note)
+        let read = |(note, solved): (Note, Option<Solved>)| {
+            let changes = solved.map(|solved| note.window.changes(&solved.parents));
+            (changes.unwrap_or_default(), note)
         };
-        let (mut all, mut lasting, mut was_joint) = (Vec::new(), Vec::new(), false);
-        for (moves, note) in outputs.into_par_iter().map(split).collect::<Vec<_>>() {
-            was_joint |= !note.is_relaxed && note.conflict.is_none();
-            if let Some(conflict) = note.conflict {
-                division.stirred.extend(&conflict.vertices);
-                let is_better =
-                    moves.iter().any(|changes| crate::forest::cost_of(&division.map, changes) < 0);
-                lasting.extend((!is_better).then_some(conflict));
+        let found: Vec<_> = outputs.into_par_iter().map(read).collect();
+        match self.phase {
+            Phase::Tiles(pass) => {
+                division.mend(found.into_iter().flat_map(|(changes, _)| changes));
+                self.phase = if pass + 1 < TILE_PASSES { Phase::Tiles(pass + 1) } else { Phase::Joints(0) };
             }
-            all.extend(moves.into_iter().map(|changes| (changes, note.is_relaxed)));
-        }
-        division.learn(all);
-        lasting.iter().for_each(|conflict| division.merge(conflict));
-        if was_joint && self.passes == 0 {
-            self.look_at_all_borders(division);
+            Phase::Joints(pass) => {
+                learn_moves(division, found);
+                self.phase = if pass + 1 < JOINT_PASSES { Phase::Joints(pass + 1) } else { Phase::Prices };
+                if self.phase == Phase::Prices {
+                    division.stir_borders();
+                }
+            }
+            Phase::Prices => learn_moves(division, found),
         }
     }
 }
 
-fn by_area(division: &Division, vertices: impl Iterator<Item = Vertex>) -> BTreeMap<Area, Vec<Vertex>> {
+fn learn_moves(division: &mut Division, found: Vec<(Vec<Change>, Note)>) {
+    let split = |(changes, note): (Vec<_>, _)| (moves::split(&division.forest, &changes), note);
+    let (mut all, mut lasting) = (Vec::new(), Vec::new());
+    for (moves, note) in found.into_par_iter().map(split).collect::<Vec<(_, Note)>>() {
+        if let Some(conflict) = note.conflict {
+            division.stirred.extend(&conflict.vertices);
+            let is_better = moves.iter().any(|changes| forest::cost_of(&division.map, changes) < 0);
+            lasting.extend((!is_better).then_some(conflict));
+        }
+        all.extend(moves.into_iter().map(|changes| (changes, note.is_relaxed)));
+    }
+    division.learn(all);
+    lasting.iter().for_each(|conflict| division.merge(conflict));
+}
+
+fn by_area(division: &Division, vertices: Vec<Vertex>) -> BTreeMap<Area, Vec<Vertex>> {
     let mut areas = BTreeMap::<_, Vec<_>>::new();
-    vertices.for_each(|vertex| areas.entry(division.watershed.area(vertex)).or_default().push(vertex));
+    vertices
+        .into_iter()
+        .for_each(|vertex| areas.entry(division.watershed.area(vertex)).or_default().push(vertex));
     areas
+}
+
+/// All junctions, in balls that are grown breadth first. Each pass grows them from other places.
+fn tiles(map: &Map, pass: usize) -> Vec<Vec<Vertex>> {
+    let mut is_taken = Vec::from_iter(map.vertices().map(|vertex| map.is_group(vertex)));
+    let mut starts = Vec::from_iter(map.vertices());
+    if pass % 2 == 1 {
+        starts.reverse();
+    }
+    let (mut tiles, mut tile) = (Vec::new(), Vec::new());
+    for start in starts {
+        let mut next = tile.len();
+        tile.extend((!std::mem::replace(&mut is_taken[start as usize], true)).then_some(start));
+        while next < tile.len() && tile.len() < TILE_JUNCTIONS {
+            let neighbours = map.neighbours(tile[next]).iter().map(|next| next.vertex);
+            tile.extend(neighbours.filter(|&it| !std::mem::replace(&mut is_taken[it as usize], true)));
+            next += 1;
+        }
+        if tile.len() >= TILE_JUNCTIONS {
+            tiles.push(std::mem::take(&mut tile));
+        }
+    }
+    tiles.push(tile);
+    tiles
 }

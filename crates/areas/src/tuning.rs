@@ -28,13 +28,14 @@ pub const OVERTIME: u32 = 4;
 pub const OVERTIME_GAP: f64 = 0.002;
 /// How long a solver that is out of time may take to stop.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-/// With no prices the borders leave ten times this gap.
-pub const FIRST_GAP_PPM: u32 = 500;
+/// A large area takes more than its share of the work, and is what a round waits for.
+pub const THREADS_PER_DUE: usize = 3;
 /// A window that is not solved by then still gives its best moves.
 pub const WINDOW_TIME: Allowance = Allowance(Duration::from_millis(300), Duration::from_micros(300));
 
-/// Rehearsals go on for at most so many times as long as the last round of areas took, or for the least time.
-pub const REHEARSAL_PER_ROUND: f64 = 1.0;
+/// After a round of areas, rehearsals have the workers to themselves for so many times as long as it took, or as the
+/// least time. The first share holds once they leave most workers idle.
+pub const REHEARSAL_PER_ROUND: [f64; 2] = [0.5, 2.0];
 pub const LEAST_REHEARSAL: Duration = Duration::from_secs(5);
 /// Streets round the latest changes, round all changes, and round a border or a conflict in the true problem.
 pub const SPOT_HOPS: usize = 3;
@@ -42,7 +43,13 @@ pub const STRIP_HOPS: usize = 9;
 pub const JOINT_HOPS: usize = 6;
 /// An idle street has few sites, so a window can afford more of them.
 pub const IDLE_STREETS_PER_HOP: usize = 3;
-/// Over the borders of the first plan.
+/// Places that lie apart share a window until it has so many vertices.
+pub const WINDOW_VERTICES: usize = 1500;
+/// The first plan is improved in tiles of so many junctions, which overlap by so many streets.
+pub const TILE_JUNCTIONS: usize = 4000;
+pub const TILE_HOPS: usize = 1;
+pub const TILE_PASSES: usize = 2;
+/// Then over its borders and seams.
 pub const JOINT_PASSES: usize = 3;
 
 /// By how many median edges a move should lose, so that one that is much like it loses too.

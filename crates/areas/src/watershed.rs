@@ -57,10 +57,8 @@ impl Watershed {
         members
     }
 
-    /// The other areas that a vertex has an edge to.
-    pub fn beside(&self, map: &Map, vertex: Vertex) -> impl Iterator<Item = Area> {
-        let areas = map.neighbours(vertex).iter().map(|next| self.area(next.vertex));
-        areas.filter(move |&area| area != self.area(vertex))
+    pub fn is_on_border(&self, map: &Map, vertex: Vertex) -> bool {
+        map.neighbours(vertex).iter().any(|next| self.area(next.vertex) != self.area(vertex))
     }
 
     /// Follows changes that the forest has made. Returns the vertices that now have another exchange.

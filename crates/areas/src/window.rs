@@ -4,7 +4,7 @@ use crate::forest::{Change, Forest};
 use crate::map::{MUST, Map, NONE, Vertex};
 use crate::subproblem::{ROOT, Site, Subproblem};
 use crate::subtours::{Pool, distinct, holds};
-use crate::tuning::IDLE_STREETS_PER_HOP;
+use crate::tuning::{IDLE_STREETS_PER_HOP, WINDOW_VERTICES};
 use crate::watershed::{Area, Watershed};
 use rustc_hash::{FxHashMap, FxHashSet};
 use search::Cost;
@@ -24,18 +24,26 @@ pub struct Window {
     vertices: Vec<Vertex>,
     /// The vertex that each would be fed from, if its parent were the root.
     feeders: Vec<Vertex>,
-    /// Their parents in the incumbent.
+    /// Their parents in the incumbent, on the map and in the subproblem.
+    old: Vec<Vertex>,
     pub start: Vec<Vertex>,
 }
 
 impl Window {
-    pub fn changes(&self, forest: &Forest, parents: &[Vertex]) -> Vec<Change> {
-        let change = |((&head, &feeder), &parent): ((&Vertex, &Vertex), &Vertex)| {
-            let new = if parent == ROOT { Some(&feeder) } else { self.vertices.get(parent as usize - 1) };
-            Change { head, old: forest.parent(head), new: new.map_or(NONE, |&new| new) }
+    /// From the plan that it was cut from, to the one with these parents.
+    pub fn changes(&self, parents: &[Vertex]) -> Vec<Change> {
+        let change = |(place, &parent): (usize, &Vertex)| {
+            let new =
+                if parent == ROOT { self.feeders.get(place) } else { self.vertices.get(parent as usize - 1) };
+            Change { head: self.vertices[place], old: self.old[place], new: new.map_or(NONE, |&new| new) }
         };
-        let all = self.vertices.iter().zip(&self.feeders).zip(parents).map(change);
-        all.filter(|change| change.old != change.new).collect()
+        parents.iter().take(self.old.len()).enumerate().map(change).filter(|it| it.old != it.new).collect()
+    }
+
+    /// For a whole area: whether these are still its vertices and its plan.
+    pub fn is_still(&self, members: &[Vertex], forest: &Forest) -> bool {
+        members.iter().filter(|&&vertex| !forest.is_exchange(vertex)).eq(&self.vertices)
+            && self.vertices.iter().zip(&self.old).all(|(&vertex, &old)| forest.parent(vertex) == old)
     }
 }
 
@@ -54,8 +62,31 @@ impl Scene<'_> {
 
     /// Only what is within so many streets of the seeds may be laid, or change its drop. The ways from there to the
     /// exchanges may be cut too, or fed from their other end.
-    pub fn around(&self, seeds: &[Vertex], hops: usize) -> (Subproblem, Window) {
+    /// If it `may_part`, places that lie apart get windows of their own.
+    pub fn around(&self, seeds: &[Vertex], hops: usize, may_part: bool) -> Vec<(Subproblem, Window)> {
         let free = self.near(seeds, hops);
+        let parts = if may_part { self.parts(free) } else { vec![free] };
+        parts.iter().map(|free| self.with_ways_in(free)).collect()
+    }
+
+    /// Unions of connected components.
+    fn parts(&self, mut rest: FxHashSet<Vertex>) -> Vec<FxHashSet<Vertex>> {
+        let (mut parts, mut part) = (Vec::new(), FxHashSet::default());
+        for start in distinct(rest.iter().copied()) {
+            let mut due = Vec::from_iter(rest.take(&start));
+            while let Some(vertex) = due.pop() {
+                part.insert(vertex);
+                due.extend(self.neighbours(vertex).filter(|next| rest.remove(next)));
+            }
+            if part.len() >= WINDOW_VERTICES {
+                parts.push(std::mem::take(&mut part));
+            }
+        }
+        parts.extend((!part.is_empty()).then_some(part));
+        parts
+    }
+
+    fn with_ways_in(&self, free: &FxHashSet<Vertex>) -> (Subproblem, Window) {
         let mut kept = free.clone();
         for mut vertex in free.iter().flat_map(|&vertex| self.neighbours(vertex)) {
             while self.forest.is_laid(vertex) && !self.map.is_group(vertex) && kept.insert(vertex) {
@@ -124,6 +155,7 @@ impl Scene<'_> {
         }
         subproblem.edges.sort_unstable();
         subproblem.edges.dedup_by_key(|&mut (ends, _)| ends);
-        (subproblem, Window { vertices, feeders, start })
+        let old = vertices.iter().map(|&vertex| forest.parent(vertex)).collect();
+        (subproblem, Window { vertices, feeders, old, start })
     }
 }
