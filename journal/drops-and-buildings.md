@@ -22,11 +22,13 @@ A drop is a straight line from a site's wall to a road. Up to 0.5 it ignored the
 | Single runs, on 2 threads of a busy machine | 0.5 | Now |
 |---|---|---|
 | Lauf: drops of the optimum through a building | 774 | 10 |
-| Lauf: the optimum | 6,121,602.80 | 6,282,520.46 |
-| Sites with no clear way, of 6,000: Lauf, Aachen | | 9, 631 |
+| Lauf: the optimum | 6,121,602.80 | 6,279,261.31 |
+| Sites with no clear way, of 6,000: Lauf, Aachen | | 9, 627 |
 | Import's processor seconds: Lauf, Aachen | 0.8, 1.6 | 1.1, 4.1 |
 
-Aachen's are the sheds and rear wings of closed blocks. Sites that are points have no outlines, so a country of addresses builds no index and takes no longer.
+Aachen's are presumably rear buildings of closed blocks. No exhaustive search has confirmed that they have no way. Sites that are points have no outlines, so a country of addresses builds no index and takes no longer.
+
+Rounding may put a corner just behind a wall that it shares, and that wall then hid every road. To ignore walls within 20 cm of the viewpoint saved 0.05% in Lauf, and gave four of Aachen's sites a way.
 
 ## Many obstacles
 
@@ -39,3 +41,6 @@ Aachen's are the sheds and rear wings of closed blocks. Sites that are points ha
 
 The profile after the first change was flat, which suggested that every site had become dearer. That was wrong: `--longest-drop 200` took 2.1 s, so twelve enclosed sites had taken the rest.
 The last test looks out from each corner and the middle of each wall. It could miss a slit that is in sight from none of them, and leads to a road over 200 m away. The site is then reported as out of reach.
+
+One scene is unexplained, and is the same in 0.5: a house that is itself an area to avoid, in a yard of such areas with a gap of 4 m, finds no drop to a road 600 m away. Without its own area it does.
+The likely cause is that its outline is rounded to a centimetre and the area is not, so that a drop from the middle of a wall starts just inside.
