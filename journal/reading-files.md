@@ -1,5 +1,7 @@
 # Reading a file without misreading it
 
+The lists of words that this page ends with are gone: [import now asks](asking-once.md). The ledger and the binding of columns remain.
+
 ## The problem
 
 An outside test of 0.4 had 38 finds in `import`, and in 33 an ordinary file was misread with exit code 0. It was the third such crop. The readers guessed from open lists of headings

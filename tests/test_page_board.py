@@ -136,7 +136,7 @@ def test_cable_with_an_unknown_status_is_refused_until_the_form_says_which_is_bu
     open_form(page)
     files = {"towns": ("q.csv", TOWNS), "routes": ("routes.csv", ROUTES), "existing": ("built.csv", b"from,to,status\nx,a,8\nx,c,1\n")}
     upload(page, **files)
-    expect(page.locator("#upload-error")).to_contain_text("“Statuses that mean built”")
+    expect(page.locator("#upload-error")).to_contain_text("Answer the questions above")
     page.fill("[name=built]", "8")
     upload(page, **files)
     expect(page.locator("#job-status")).to_have_text("Optimal")

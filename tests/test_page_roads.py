@@ -15,7 +15,7 @@ def road(kind, *course):
     return {
         "type": "Feature",
         "geometry": geometry,
-        "properties": {"highway": kind, "name": HOSTILE, "change": "no"},
+        "properties": {"highway": kind, "name": HOSTILE, "access": "yes", "change": "no"},
     }
 
 

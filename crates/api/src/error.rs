@@ -1,5 +1,6 @@
 //! Why a request was not answered.
 
+use crate::question::Question;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -12,6 +13,9 @@ pub struct Error {
     /// Set if the peer is well, and lacks other peers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
+    /// What an import must be told. The message has the same in words.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub questions: Vec<Question>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -43,6 +47,6 @@ pub enum ErrorKind {
 
 impl ErrorKind {
     pub fn because(self, message: impl ToString) -> Error {
-        Error { kind: self, message: message.to_string(), reason: None }
+        Error { kind: self, message: message.to_string(), reason: None, questions: Vec::new() }
     }
 }

@@ -14,6 +14,7 @@ mod error;
 mod export;
 mod fleet;
 mod pulse;
+mod question;
 mod race;
 mod request;
 mod revocation;
@@ -31,6 +32,7 @@ pub use decimal::Decimal;
 pub use error::{Error, ErrorKind, Reason};
 pub use export::Export;
 pub use fleet::{Fleet, Health, Keepers, Machine, MachineList, Member, Recovery, Site};
+pub use question::{AskedColumn, AskedRow, AskedValue, Question, Topic};
 pub use request::{
     Assurance, Edges, ListParameters, MAX_NAME_BYTES, PriorityParameters, QuorumParameters, ReadParameters,
     RestoreParameters, ResumeParameters, SubmitParameters, Ticket, job_name,

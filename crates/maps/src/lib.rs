@@ -29,12 +29,13 @@ pub mod variant;
 
 pub use budget::Budget;
 pub use error::ImportError;
-pub use import::{Import, Imported};
+pub use import::{Import, Imported, Refusal};
 pub use model::legend::is_of_roads;
 pub use model::notes::{brief_notes, may_lack_notes, notes};
 pub use model::order::ensure_legend_fits;
 pub use parallel::drop_aside;
 pub use plan::Atlas;
+pub use read::dates::Day;
 pub use read::encoding::plain_json;
 pub use read::gis;
 pub use read::given::Given;

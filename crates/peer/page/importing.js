@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { element, find } from "./dom.js";
+import { answers, ask } from "./questions.js";
 import { forPage } from "./wording.js";
 
 const ROAD_FILES = ["roads", "sites", "tariffs", "barriers"];
@@ -59,6 +60,15 @@ find("#upload form").onreset = () => {
 const heading = (column) => element("label", {}, column, element("input", { name: `column_${column}`, type: "text" }));
 find("#headings").append(...COLUMNS.map(heading));
 
+/** Any other fault stands in the message before the questions' own words. */
+function putQuestions(error) {
+  if (!error.questions) throw error;
+  ask(error.questions);
+  const lines = error.message.split("\n");
+  const first = lines.findIndex((line) => /: (it is not known which|these rows may not)/.test(line));
+  throw new Error([...lines.slice(0, Math.max(first, 0)), "Answer the questions above, and press Solve again."].join("\n"));
+}
+
 async function imported(fields, name, layers, options, signal) {
   const shared = ["crs", "attribution", "decimal_mark"].map((key) => [key, fields[key].value || undefined]);
   const request = { name, ...Object.fromEntries(shared), ...options };
@@ -66,12 +76,13 @@ async function imported(fields, name, layers, options, signal) {
   const existing = existingRows().map(inputs).map(([{ files }, { value }]) => datasets(files, value));
   request.existing = (await Promise.all(existing)).flat();
   request.columns = Object.fromEntries(COLUMNS.map((column) => [column, fields[`column_${column}`].value.trim() || undefined]));
-  request.built = fields.built.value
-    .split(";")
-    .map((status) => status.trim())
-    .filter(Boolean);
+  const sent = [...layers.map((each) => request[each]), ...request.existing].filter(Boolean);
+  Object.assign(request, answers(sent.map((file) => file.name)));
+  const typed = fields.built.value.split(";").map((status) => status.trim());
+  request.built = [...typed.filter(Boolean), ...(request.built ?? [])];
   const body = JSON.stringify(request);
-  const { file, remarks, warnings, obstacle } = await api.json("import", { method: "POST", body, seconds: 600, signal });
+  const reply = api.json("import", { method: "POST", body, seconds: 600, signal });
+  const { file, remarks, warnings, obstacle } = await reply.catch(putQuestions);
   if (obstacle) throw new Error(forPage(obstacle));
   return Object.assign(new File([file], `${name}.stp`), { remarks: [...warnings, ...remarks].map(forPage) });
 }

@@ -83,7 +83,7 @@ export async function send(token, path, options, responseType) {
   // A refused connection, a silence and a torn reply all mean the same here.
   const silent = { error: "silent", message: "the peer does not answer" };
   const failure = await new Response(response).json().catch(() => silent);
-  throw Object.assign(new Error(`${failure.message}`), { kind: failure.error });
+  throw Object.assign(new Error(`${failure.message}`), { kind: failure.error, questions: failure.questions });
 }
 
 const exact = (key, value, context) =>

@@ -11,7 +11,6 @@ const PHRASES = [
   [/--column x=(\S+)/g, "“$1” for “x” under “Names of columns”"],
   [/as FILE:(SHEET|LAYER|MEMBER|NAME|FOLDER or FILE:ONE,OTHER)/g, "under “Layers and sheets” or beside its file"],
   [/--(built|crs) (HEADING=VALUE|FILE=VALUE|FILE=SYSTEM)/g, "$2 under --$1"],
-  [/--built VALUE/g, "--built"],
   [/a larger --memory/g, "more memory"],
   [/--memory/g, "the operator"],
   [/(a new one is|give it as) ID@LAT,LON/g, "give its latitude and longitude under “Its place”"],

@@ -1,7 +1,7 @@
 """Proven optimal Steiner trees for NetworkX graphs, on this machine or on a Gridwise fleet."""
 
 from .answer import Progress
-from .errors import GridwiseError, Infeasible, Unavailable
+from .errors import GridwiseError, Infeasible, Unanswered, Unavailable
 from .fleet import Fleet
 from .local import Local
 from .planning import Point, curve, import_map
@@ -17,6 +17,7 @@ __all__ = [
     "Point",
     "Progress",
     "Study",
+    "Unanswered",
     "Unavailable",
     "check",
     "collect",

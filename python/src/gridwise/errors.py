@@ -1,5 +1,8 @@
 """What can go wrong, besides bad arguments."""
 
+from collections.abc import Sequence
+from typing import Any
+
 import networkx as nx
 
 
@@ -13,3 +16,11 @@ class Infeasible(GridwiseError, nx.NetworkXUnfeasible):
 
 class Unavailable(GridwiseError):
     """No peer could answer in time."""
+
+
+class Unanswered(ValueError):
+    """An import must be told what its files mean. `questions` are as the HTTP API has them."""
+
+    def __init__(self, message: str, questions: Sequence[dict[str, Any]] = ()) -> None:
+        super().__init__(message)
+        self.questions = list(questions)

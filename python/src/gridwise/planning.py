@@ -10,7 +10,7 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
-from .errors import GridwiseError
+from .errors import GridwiseError, Unanswered
 from .fleet import Fleet
 from .local import Local
 
@@ -43,11 +43,13 @@ def import_map(output: str | Path, *, columns: Mapping[str, str] | None = None, 
     """Writes an instance, as `gridwise import` does with these flags, such as `roads`, `sites` and `reach`.
 
     `existing` may be a list of files. `columns` maps a column, such as `"premises"`, to its heading in your file.
+    If it raises `Unanswered`, give each question's `field`, such as `built=["phase=done"]` or `dig="all"`.
     """
     named = [f"{column}={heading}" for column, heading in (columns or {}).items()]
-    code, _, said = Local().call(["import", *as_flags({"output": output, "column": named, **flags})])
+    code, printed, said = Local().call(["import", *as_flags({"output": output, "column": named, **flags, "json": True})])
     if code != 0:
-        raise ValueError(said)
+        questions = json.loads(printed)["questions"] if printed else []
+        raise Unanswered(said, questions) if questions else ValueError(said)
     for line in said.splitlines():
         if line.startswith("warning: "):
             warnings.warn(line.removeprefix("warning: "), stacklevel=2)

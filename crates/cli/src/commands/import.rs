@@ -4,7 +4,7 @@ use crate::layers::{self, Opened};
 use crate::output;
 use anyhow::{Context, Result};
 use maps::gis::{Dataset, Fields, write};
-use maps::{Budget, Hints, Import, Imported, Renames, Rules};
+use maps::{Budget, Day, Hints, Import, Imported, Refusal, Renames, Rules};
 use std::path::PathBuf;
 
 /// Turn roads and sites, or towns and candidate routes, into an instance that keeps their names and places
@@ -47,10 +47,22 @@ pub struct Args {
     #[arg(long, value_name = "COLUMN=HEADING")]
     column: Vec<String>,
 
-    /// A status that means that existing cable is built, such as 8. Other unknown values of that column are then left out.
-    /// It may be given several times
-    #[arg(long, value_name = "VALUE")]
+    /// Which existing cable is built, where `import` asks: HEADING=VALUE for each value that means built, or HEADING!=VALUE
+    /// for each that does not. A VALUE alone is a status, such as 8. The column's other values are left out, and reported
+    #[arg(long, value_name = "ANSWER")]
     built: Vec<String>,
+
+    /// Which sites or towns are to be served, in the same way, or `all`
+    #[arg(long, value_name = "ANSWER")]
+    serve: Vec<String>,
+
+    /// The day that dates in the files are held against, such as 2030-01-31 [default: today]
+    #[arg(long, value_name = "DAY")]
+    as_of: Option<Day>,
+
+    /// Print any questions to standard output too, as one line of JSON
+    #[arg(long)]
+    json: bool,
 
     #[command(flatten)]
     roads: Roads,
@@ -76,6 +88,14 @@ struct Roads {
     /// price `never` forbids a road [default: a metre costs 1]
     #[arg(long, value_name = "FILE")]
     tariffs: Option<PathBuf>,
+
+    /// Which lines are roads that may be dug, where `import` asks: HEADING=VALUE, HEADING!=VALUE, or `all`
+    #[arg(long, value_name = "ANSWER")]
+    dig: Vec<String>,
+
+    /// A row of tariffs that means what it says, where `import` asks: its number, or `all`
+    #[arg(long, value_name = "ROW", requires = "tariffs")]
+    as_written: Vec<String>,
 
     /// A layer of rivers and railways. Drops that cross them are reported. An .osm.pbf of roads brings its own
     #[arg(long, value_name = "FILE")]
@@ -149,7 +169,11 @@ pub fn run(args: Args) -> Result<Exit> {
     let inputs: Vec<_> =
         inputs.into_iter().flatten().chain(&args.existing).map(|path| layers::split(path).0).collect();
     output::ensure_usable([output, &report], &Vec::from_iter(&inputs))?;
-    let imported = args.import()?;
+    let imported = args.import().inspect_err(|error| {
+        if let Some(Refusal { questions, .. }) = error.downcast_ref().filter(|_| args.json) {
+            println!("{}", serde_json::json!({"questions": questions}));
+        }
+    })?;
     output::write(output, |out| out.write_all(imported.file.as_bytes()))?;
     eprintln!("{}: {}", output.display(), imported.remarks.join("\n"));
     if let Some(layer) = &imported.report {
@@ -195,6 +219,10 @@ impl Args {
                 decimal_mark,
                 columns: Renames::parse(&self.column)?,
                 built: self.built.clone(),
+                dig: self.roads.dig.clone(),
+                serve: self.serve.clone(),
+                as_written: self.roads.as_written.clone(),
+                as_of: self.as_of,
             },
             existing: existing.iter().map(Opened::dataset).collect(),
             avoid: dataset(&open(&self.avoid)?),

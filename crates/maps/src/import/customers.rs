@@ -5,9 +5,9 @@ use crate::hashing::{HashMap, HashSet};
 use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
 use crate::plan::twins::{self, Identity, SAME_METRES};
 use crate::read::gis::{Feature, Fields, Geometry, PREMISES_BEYOND, Shape, is_dropped, is_of_plan};
+use crate::read::kinds::Status;
 use crate::read::place::Place;
 use crate::read::site::Site;
-use crate::read::tags::status::Status;
 use indexmap::IndexMap;
 
 /// From the middle of a large building to the end of its drop.
@@ -151,7 +151,7 @@ impl<'a> Apart<'a> {
 
 /// The ends of a plan's cables that lie beyond one that is not built.
 fn dark_ends(cables: &[(Geometry, Feature)], statuses: &[Status]) -> HashSet<String> {
-    let is_unbuilt = |status: &Status| matches!(status, Status::Unbuilt(_));
+    let is_unbuilt = |status: &Status| matches!(status, Status::Absent(_));
     let (mut dark, mut left, mut onward) = (HashSet::default(), Vec::new(), HashMap::<_, Vec<_>>::default());
     let cables = if statuses.iter().any(is_unbuilt) { cables } else { &[] };
     for ((_, cable), status) in cables.iter().zip(statuses) {

@@ -14,8 +14,9 @@ use crate::read::gis::{
     self, Dataset, Feature, Fields, Geometry, OWN_TRENCH, PREMISES_BEYOND, Purpose, Reader, Region, Source,
     is_borrowed, is_dropped, is_of_plan, is_same_word, strip_plan,
 };
+use crate::read::kinds::{Setting, Status};
 use crate::read::table::Hints;
-use crate::read::tags::status::{Status, Statuses};
+use crate::read::tags::status::{self, Cable};
 use crate::read::tags::{self, CLASS};
 use crate::roads::ways::Ways;
 use std::collections::BTreeSet;
@@ -71,23 +72,27 @@ pub fn statuses(
     reader: Reader,
 ) -> Result<Vec<Status>, ImportError> {
     let doubtful = inherited::settle(cables, roads, hints)?;
-    let all = cables.iter().map(|(_, cable)| (cable.attributes.fields(), cable.folders()));
-    let statuses = Statuses::read(all, hints, file.layer, reader.account(file.file), reader.budget)?;
-    statuses.require_a_known_language(|name| tariffs.has_column(name))?;
-    let of = |own: &Feature| statuses.of(&own.name(Purpose::Cables), &own.attributes.fields(), own.folders());
-    let sure = |(_, cable): &(Geometry, Feature)| match of(cable)? {
-        Status::Unbuilt((name, _)) if doubtful.contains(&name) && is_of_plan(&cable.attributes.fields()) => {
+    let is_read = |heading: &str, value: &str| tariffs.reads(heading, value);
+    let setting = Setting::new(Purpose::Cables, hints, reader.account(file.file), &is_read);
+    fn cable((geometry, own): &(Geometry, Feature)) -> Cable<'_> {
+        Cable { fields: own.attributes.fields(), folders: own.folders(), geometry: Some(geometry) }
+    }
+    let statuses = status::of_cables(cables, cable, file.layer, setting, reader.budget)?;
+    let sure = |((_, cable), status): (&(Geometry, Feature), Status)| match status {
+        Status::Absent(reasons)
+            if doubtful.contains(&reasons[0].0) && is_of_plan(&cable.attributes.fields()) =>
+        {
             let fault = format!(
                 "{}: {} says that it is not built, but this plan does not say whether that column is yours or its roads'. \
                  If it is yours, name it as --column status=HEADING. If not, give --column status=none",
                 cable.name(Purpose::Cables),
-                quote(&name)
+                quote(&reasons[0].0)
             );
             Err(ImportError::in_file(file.file.name, fault))
         }
         status => Ok(status),
     };
-    cables.iter().map(sure).collect()
+    cables.iter().zip(statuses).map(sure).collect()
 }
 
 /// A plan has a copy of each duct that it uses, as that was then. Where a layer of cable is given too, the layer says whose it
@@ -147,7 +152,7 @@ pub fn require_owners(
     let all = names.iter().zip(files).flat_map(|(name, cables)| cables.iter().map(move |own| (name, own)));
     let all = all.zip(statuses.iter().flatten());
     let (mut doubtful, sure): (Vec<_>, Vec<_>) = all.partition(|((_, (_, cable)), _)| is_doubtful(cable));
-    doubtful.retain(|(_, status)| !matches!(status, Status::Unbuilt(_)));
+    doubtful.retain(|(_, status)| !matches!(status, Status::Absent(_)));
     let sure =
         sure.iter().filter(|_| !doubtful.is_empty()).flat_map(|((_, (geometry, _)), _)| &geometry.parts);
     let sure = Cover::new(sure.map(Vec::as_slice));

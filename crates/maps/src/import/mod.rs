@@ -8,20 +8,30 @@ mod request;
 mod roads;
 mod towns;
 
-pub use request::{Import, Imported};
+pub use request::{Import, Imported, Refusal};
 
 use crate::error::quote;
 use crate::read::gis::CRS_FLAG;
 use crate::read::ledger::Ledger;
 use crate::read::sheet::columns::Form;
 use crate::read::sheet::currency;
-use crate::read::tags;
+use crate::read::{kinds, tags};
 use crate::roads::rules::Rules;
 use crate::{Budget, ImportError};
 
 impl Import<'_> {
     /// An option that does not apply is refused, and not ignored.
-    pub fn run(&self, budget: &Budget) -> Result<Imported, ImportError> {
+    pub fn run(&self, budget: &Budget) -> Result<Imported, Refusal> {
+        let ledger = Ledger::default();
+        self.run_with(&ledger, budget).map_err(|fault| {
+            let questions = ledger.questions();
+            let asked = (!questions.is_empty()).then(|| kinds::in_words(&questions));
+            let fault = Some(fault.to_string()).filter(|own| !own.is_empty());
+            Refusal { message: Vec::from_iter(fault.into_iter().chain(asked)).join("\n"), questions }
+        })
+    }
+
+    fn run_with(&self, ledger: &Ledger, budget: &Budget) -> Result<Imported, ImportError> {
         let is_for_roads = self.tariffs.is_some()
             || self.barriers.is_some()
             || !self.keep.is_empty()
@@ -35,15 +45,15 @@ impl Import<'_> {
         ];
         let files = files.into_iter().filter_map(|(form, file)| file.as_ref().map(|_| form));
         let existing = self.towns.as_ref().and(self.existing.first()).map(|_| Form::EXISTING);
-        let (forms, ledger) = (Vec::from_iter(files.chain(existing)), Ledger::default());
+        let forms = Vec::from_iter(files.chain(existing));
         self.hints.columns.check(&forms)?;
         self.check_named_files()?;
         let imported = match (&self.roads, &self.sites, &self.towns) {
             (Some(roads), Some(sites), None) if self.routes.is_none() && !is_for_proposals => {
-                self.along_roads(roads, sites, &ledger, budget)
+                self.along_roads(roads, sites, ledger, budget)
             }
             (None, None, Some(towns)) if !is_for_roads && (self.routes.is_none() || !is_for_proposals) => {
-                self.between_towns(towns, &ledger, budget)
+                self.between_towns(towns, ledger, budget)
             }
             (None, None, Some(_)) if !is_for_roads => Err(ImportError(format!(
                 "{} is only for proposed routes, and a file of routes has its own. Leave out one or the other",
@@ -65,7 +75,7 @@ impl Import<'_> {
         ledger.check_flags()?;
         let mut imported = imported?;
         self.hints.columns.check_found(|heading| ledger.has_heading(heading))?;
-        ledger.check_built(&self.hints.built)?;
+        kinds::check_used(&self.hints, ledger)?;
         ledger.check_currencies(currency::is_same)?;
         let system = self.hints.crs.as_ref().and_then(|given| given.bare.as_ref());
         if system.is_some_and(|own| own.is_in_other_degrees()) && !ledger.is_taken(CRS_FLAG) {

@@ -60,3 +60,12 @@ pub struct Imported {
     /// What was skipped, joined or out of reach, if the import was of roads.
     pub report: Option<Layer>,
 }
+
+/// Why there is no instance.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct Refusal {
+    /// With any questions, in words.
+    pub message: String,
+    pub questions: Vec<api::Question>,
+}

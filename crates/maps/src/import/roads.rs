@@ -18,7 +18,7 @@ use crate::read::sheet::columns::Form;
 use crate::read::site::Site;
 use crate::read::sites::Sites;
 use crate::read::table::{DecimalMark, Table};
-use crate::read::tags;
+use crate::read::{kinds, tags};
 
 use crate::roads::streets::Streets;
 use crate::roads::ways;
@@ -87,6 +87,13 @@ impl Import<'_> {
         let doubts = tariffs.report_unused(&barriers.all, &mut report).map_err(|fault| {
             ImportError::in_file(self.tariffs.as_ref().map_or("", |sheet| sheet.file.name), fault)
         })?;
+        if let Some(sheet) = &self.tariffs {
+            let rows = tariffs.questions(&barriers.all, &self.hints.as_written);
+            kinds::of_tariffs(sheet.file.name, rows)
+                .into_iter()
+                .for_each(|own| reader.account(sheet.file).ask(own));
+        }
+        ledger.require_answers()?;
         let streets = Streets::join(ways, budget, &mut report)?;
         let ground = Ground::new(areas, barriers, tariffs);
         let credits = self.attribution.into_iter().chain(credit).map(str::to_owned);

@@ -8,12 +8,13 @@ use crate::join::bytes_of_cuts;
 use crate::model::legend::Entry;
 use crate::price::avoid::Areas;
 use crate::read::gis::{Dataset, Purpose, Reader};
+use crate::read::kinds::Setting;
 use crate::read::ledger::Ledger;
 use crate::read::sheet::columns::{Form, SERVE};
 use crate::read::site::{FORGONE_NOTE, Site};
 use crate::read::sites::Sites;
 use crate::read::table::{DecimalMark, Rival, Table};
-use crate::read::tags::status::Statuses;
+use crate::read::tags::status::{self, Cable};
 use crate::towns::network::{Network, Town};
 use crate::towns::{examples, lines, propose, routes};
 use crate::{Budget, ImportError};
@@ -60,6 +61,7 @@ impl Import<'_> {
         budget
             .spend(network.towns.iter().map(|town| per_town + 3 * (town.id.len() + town.name.len())).sum())?;
         self.add_routes(&mut network, &signs, &mut words, reader)?;
+        ledger.require_answers()?;
         let areas = Areas::read(self.avoid.as_ref(), reader, &network.region())?;
         words.notes.extend(network.avoid(&areas, budget)?);
         let has_revenues = words.notes.iter().any(|note| note == FORGONE_NOTE);
@@ -154,12 +156,20 @@ impl Import<'_> {
         for existing in &self.existing {
             let mut table = Table::read(existing, Form::EXISTING, Purpose::Cables, &self.hints, reader)?;
             check_place(&table, network, signs)?;
-            let cables = table.rows.iter().map(|row| (table.fields(row), row.folders()));
-            let statuses = Statuses::read(cables, &self.hints, existing.layer, table.account, budget)?;
-            statuses.require_a_known_language(|name| {
-                table.headings.iter().position(|own| own == name).is_some_and(|place| table.is_bound(place))
-            })?;
-            words.notes.extend(routes::leave_out_unbuilt(&mut table, &statuses)?);
+            let is_bound = |heading: &str, _: &str| table.binds(heading);
+            let setting = Setting::new(Purpose::Cables, &self.hints, table.account, &is_bound);
+            let statuses = status::of_cables(
+                &table.rows,
+                |row| Cable {
+                    fields: table.fields(row),
+                    folders: row.folders(),
+                    geometry: row.geometry.as_ref(),
+                },
+                existing.layer,
+                setting,
+                budget,
+            )?;
+            words.notes.extend(routes::leave_out_unbuilt(&mut table, statuses));
             drawn.extend(routes::read_existing(&table, network, &mut words.notes)?);
             built += table.rows.len();
         }

@@ -17,6 +17,8 @@ pub struct Line {
     pub level: i8,
     /// For each position, whether the line meets all that shares it, on whatever level. It may be empty for none.
     pub is_noded: Vec<bool>,
+    /// For an end that its file sets apart from others at that position, which of those it meets, from 1. Else 0.
+    pub storeys: [u32; 2],
     /// Whether it is cable that is built. The other lines are drawn to their points as if it were not there.
     pub is_built: bool,
 }

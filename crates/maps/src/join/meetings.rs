@@ -55,6 +55,8 @@ pub struct Meetings {
     lies_on: HashSet<(Place, usize)>,
     /// Where a level passes over or under another. A line that ends there does not come down.
     aloft: HashSet<Place>,
+    /// Where the file itself says which ends meet.
+    stacked: HashSet<Place>,
     cuts_left: usize,
 }
 
@@ -127,23 +129,30 @@ impl Meetings {
     fn new(lines: &[Line], forbidden: &[Line], points: &[Position]) -> Self {
         let (mut this, mut places) = (Self::default(), HashMap::default());
         let flyovers = flyovers(lines.iter().chain(forbidden));
-        let mut place_of = |this: &mut Self, position: Position, level: i8| {
-            let is_apart = level != 0 && flyovers.contains(&(key(position), level));
-            *places.entry((key(position), if is_apart { level } else { 0 })).or_insert_with(|| {
-                this.partings.extend(is_apart.then_some((this.lines.len(), position)));
-                this.aloft.extend(is_apart.then_some(this.positions.len()));
+        let mut place_of = |this: &mut Self, position: Position, level: i8, storey: u32| {
+            let is_over = level != 0 && storey == 0 && flyovers.contains(&(key(position), level));
+            // What has no storey there meets the first.
+            let apart = (if is_over { level } else { 0 }, storey.max(1));
+            let place = *places.entry((key(position), apart)).or_insert_with(|| {
+                this.partings.extend((apart != (0, 1)).then_some((this.lines.len(), position)));
+                this.aloft.extend(is_over.then_some(this.positions.len()));
                 this.add_place(position)
-            })
+            });
+            this.stacked.extend((storey > 0).then_some(place));
+            place
         };
         for (point, &position) in points.iter().enumerate() {
-            let place = place_of(&mut this, position, 0);
+            let place = place_of(&mut this, position, 0, 0);
             this.place_of_point.push(place);
             this.point_at.resize(this.positions.len(), point);
         }
         for line in lines {
             let mut vertices: Vec<Vertex> = Vec::with_capacity(line.positions.len());
+            let ends = [line.positions.first(), line.positions.last()];
             for &position in &line.positions {
-                let place = place_of(&mut this, position, line.level);
+                let end = [vertices.len() <= 1 && ends[0] == Some(&position), ends[1] == Some(&position)];
+                let storey = end.iter().position(|&is_it| is_it).map_or(0, |end| line.storeys[end]);
+                let place = place_of(&mut this, position, line.level, storey);
                 if vertices.last().is_some_and(|last| last.place == place) {
                     continue;
                 }
@@ -209,6 +218,8 @@ impl Meetings {
         // What a place leads to anyway is no meeting, or a short line would be bypassed.
         feet.retain(|foot| {
             foot.metres <= NEAR_METRES
+                && !(self.stacked.contains(&place)
+                    && foot.vertex.is_some_and(|own| self.stacked.contains(&own)))
                 && is_level(lines[foot.line].level)
                 && !foot.vertex.is_some_and(|vertex| {
                     leads_to(vertex, false) || leads_to(vertex, lines[foot.line].is_built)

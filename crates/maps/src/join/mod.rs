@@ -1,7 +1,7 @@
 //! Lines and points on a map become a graph. This knows nothing of files, names or costs.
 //!
 //! In this order:
-//! 1. Whatever shares a position is joined, unless two levels both pass through it.
+//! 1. Whatever shares a position is joined, unless two levels both pass through it, or the file sets their ends apart.
 //! 2. A point or a line's end that lies on a line is joined to it there, if it is on that level or comes down to it.
 //! 3. An end is joined to the nearest point within reach, unless both are joined to something already. This is
 //!    only for files, or built lines, that have no dead ends. Among roads, an end near a point need not lead to it.

@@ -1,11 +1,12 @@
 //! A sheet has a column of prices, and its other columns say which roads each is for.
 
-use super::blanks::{self, Usual};
+use super::blanks::{self, REST};
 use super::fees::Fees;
-use super::phrases;
 use super::row::{DEAREST, EXISTING, NEVER, Tariff};
+use super::tally::Shared;
 use super::tariffs::{MOST_ROWS, Tariffs};
 use crate::error::quote_all;
+use crate::hashing::HashSet;
 use crate::read::sheet::columns::{PRICE, REMARKS};
 use crate::read::table::{Numbers, Row, Table};
 use crate::read::tags::CLASS;
@@ -13,8 +14,6 @@ use crate::read::word::is_blank;
 use crate::{Budget, ImportError};
 
 pub const ANY: &[&str] = &["", "*"];
-/// These mean anything too, but only in a sheet that has no row for anything. They may be a road's own words.
-const REST: &[&str] = &["default", "other"];
 
 impl Tariffs {
     /// A bad row fails the import, since it may be meant for any number of roads.
@@ -22,9 +21,9 @@ impl Tariffs {
         let fault = |fault: String| Err(ImportError::in_file(table.file, fault));
         table.require(&[PRICE])?;
         let titles = table.priced_titles();
-        let is_ours = |class: &str| ["*", EXISTING].contains(&class) || phrases::our_class(class).is_some();
+        let is_ours = |class: &str| ["*", EXISTING].contains(&class) || blanks::our_class(class).is_some();
         if let Some((_, stray)) =
-            titles.iter().find(|own| is_ours(&own.0) || is_blank(&own.0) || blanks::may_be_any(&own.0))
+            titles.iter().find(|own| is_ours(&own.0) || is_blank(&own.0) || blanks::is_any(&own.0))
         {
             return fault(stray.clone());
         }
@@ -39,16 +38,14 @@ impl Tariffs {
         attributes.iter().for_each(|&place| table.account.prices_by(&table.headings[place]));
         let prices = table.numbers(PRICE);
         let mut rows = table.each(|row| {
-            // A row has its own copy of each heading that it fills, and so have its other reading, its key and its words in a finding.
+            // A row has its own copy of each heading that it fills, and so have its trial, its key and its words in a finding.
             let filled = table.headings.iter().zip(&row.cells).filter(|(_, cell)| !cell.text.is_empty());
             budget.spend(4 * filled.map(|(heading, _)| heading.len()).sum::<usize>())?;
             budget.go_on().and_then(|()| tariff(&table, row, &prices, &attributes))
         })?;
         let has_class = table.headings.iter().any(|heading| CLASS.contains(&&**heading));
         let kinds = attributes.first().filter(|_| !has_class).map(|&place| table.headings[place].clone());
-        let usual = usual(&table, &attributes);
-        phrases::respell_ours(&mut rows, table.account);
-        blanks::drop_sure_ones(&mut rows, kinds.as_deref(), &usual, table.account);
+        blanks::drop_sure_ones(&mut rows, kinds.as_deref(), &with_any(&table, &attributes), table.account);
         let fees = Fees::take(&mut rows, kinds.as_deref())
             .map_err(|fault| ImportError::in_file(table.file, fault))?;
         if rows.len() > MOST_ROWS || rows.iter().all(|row| row.price.is_none()) {
@@ -62,7 +59,7 @@ impl Tariffs {
         }
         let mut tariffs = Self { rows, kinds, fees, titles, ..Self::default() };
         tariffs.sort();
-        tariffs.other = tariffs.other_reading(&usual);
+        tariffs.tally = Shared::of(&tariffs.rows);
         if tariffs.forbid_drops() {
             return fault("drops cannot be forbidden: give the class `drop` a price".into());
         }
@@ -74,14 +71,14 @@ fn is_attribute(heading: &str) -> bool {
     !PRICE.contains(&heading) && !REMARKS.contains(&heading)
 }
 
-fn usual<'a>(table: &'a Table, attributes: &[usize]) -> Usual<'a> {
-    let with = |is_it: &dyn Fn(&str) -> bool| {
-        let places = attributes.iter().filter(|&&place| table.rows.iter().any(|row| is_it(row.text(place))));
-        places.map(|&place| &*table.headings[place]).collect()
-    };
+/// The columns in which a sheet says "anything" in the usual ways.
+fn with_any<'a>(table: &'a Table, attributes: &[usize]) -> HashSet<&'a str> {
     let is_rest =
         |text: &str| attributes.len() == 1 && REST.iter().any(|word| text.eq_ignore_ascii_case(word));
-    Usual { with_any: with(&|text| ANY.contains(&text) || is_rest(text)), with_empty: with(&str::is_empty) }
+    let has_any = |place: usize| {
+        table.rows.iter().map(|row| row.text(place)).any(|text| ANY.contains(&text) || is_rest(text))
+    };
+    attributes.iter().filter(|&&place| has_any(place)).map(|&place| &*table.headings[place]).collect()
 }
 
 fn tariff(table: &Table, row: &Row, prices: &Numbers, attributes: &[usize]) -> Result<Tariff, ImportError> {

@@ -9,7 +9,9 @@ use crate::error::quote;
 use crate::hashing::HashSet;
 use crate::read::gis::Fields;
 use crate::read::report::{Kind, Report};
+use crate::read::schema::is_heading;
 use crate::read::table::yes_or_no;
+use crate::read::word::uncommented;
 use serde::{Deserialize, Serialize};
 
 /// Every road is held against every row.
@@ -32,29 +34,9 @@ pub struct Tariffs {
     pub fees: fees::Fees,
     #[serde(skip)]
     pub(super) tally: tally::Shared,
-    #[serde(skip)]
-    pub(super) other: Option<Box<OtherReading>>,
     /// Rows above the headings with a word and an amount, and the fault if some road has that class.
     #[serde(skip)]
     pub(super) titles: Vec<(String, String)>,
-}
-
-/// The sheet, if its doubtful words are blanks, and its lists and phrases stand for plain values.
-#[derive(Clone)]
-pub(super) struct OtherReading {
-    pub tariffs: Tariffs,
-    pub doubts: Vec<Doubt>,
-}
-
-#[derive(Clone)]
-pub(super) struct Doubt {
-    pub row: usize,
-    /// A heading, and the word under it.
-    pub cell: (String, String),
-    /// Whether a road that has the word settles it. No program wrote it for a blank then.
-    pub is_value_if_met: bool,
-    /// Whether it may stand for other values, and not for a blank.
-    pub is_phrase: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -152,9 +134,13 @@ impl Tariffs {
         self.row_of(line).is_some_and(|row| row.price.is_some() && row.conditions.iter().any(is_it))
     }
 
-    /// Whether some row asks for this attribute.
-    pub fn has_column(&self, name: &str) -> bool {
-        self.rows.iter().flat_map(|row| &row.conditions).any(|own| own.0 == name)
+    /// Whether some row asks for this attribute, or if it holds classes, for this very one.
+    pub fn reads(&self, name: &str, value: &str) -> bool {
+        let is_it = |own: &(String, String)| match row::is_class(name) {
+            true => row::is_class(&own.0) && row::is_for(own, value),
+            false => is_heading(uncommented(&own.0), uncommented(name)),
+        };
+        self.rows.iter().flat_map(|row| &row.conditions).any(is_it)
     }
 
     pub(super) fn sort(&mut self) {
@@ -199,13 +185,7 @@ impl Tariffs {
     fn counted(&self, line: Line) -> Option<&Tariff> {
         let best = self.best(line);
         self.tally.count(line, &best);
-        let own = best.first().map(|&place| &self.rows[place]);
-        if let Some(other) = self.other.as_ref().map(|other| other.tariffs.row_of(line))
-            && self.amount(line, own) != self.amount(line, other)
-        {
-            own.into_iter().chain(other).for_each(|row| self.tally.dispute(row.row));
-        }
-        own
+        best.first().map(|&place| &self.rows[place])
     }
 
     /// What a line pays by this row, or with none.

@@ -1,4 +1,4 @@
-//! What the publishers of address files mean by a row, where that is not a premise.
+//! Rows of an address file that are no premises, since other rows are. What one row shows by itself is in the file's schema.
 
 use super::gis::Fields;
 use super::sheet::columns::{ADDRESS_IDS, ID};
@@ -8,23 +8,14 @@ use super::table::{Renames, Table};
 use crate::ImportError;
 use crate::error::{first_few, quote};
 use crate::hashing::{HashMap, HashSet};
+use indexmap::IndexMap;
 
 const STREET: &[&str] = &["nom_voie", "voie_nom"];
 const NUMBER: &str = "numero";
-/// In France this number stands for a street or a place that has no addresses.
-const NO_ADDRESS: &str = "99999";
 /// A local address base has a row for each of these that is known of an address. Cable should end at the first.
 const POSITIONS: [&str; 4] = ["logement", "cage d’escalier", "bâtiment", "entrée"];
 const POSITION: &str = "position";
 
-/// AddressBase keeps a row of each property that is gone. These codes say so, also under a Shapefile's short heading.
-const HISTORICAL: [(&str, &str); 5] = [
-    ("logical_status", "8"),
-    ("logical_st", "8"),
-    ("blpu_logical_status", "8"),
-    ("blpu_state", "4"),
-    ("state", "4"),
-];
 const PARENT: [&str; 2] = ["parent_uprn", "parent_upr"];
 /// The class of a block, beside the rows of its flats.
 const SHELL: &str = "pp";
@@ -34,25 +25,20 @@ fn is_british(table: &Table) -> bool {
     table.has_heading(ADDRESS_IDS[0])
 }
 
-/// The rows of properties that are gone, and those of blocks whose flats are in the file too.
-fn british_non_premises(table: &Table) -> [Vec<usize>; 2] {
-    let has = |name: &str| is_british(table) && table.has_heading(name);
-    if !HISTORICAL.iter().any(|own| has(own.0)) && !PARENT.into_iter().any(has) {
-        return Default::default();
+/// The rows of blocks whose flats are in the file too, and are not `gone`.
+fn british_shells(table: &Table, gone: &HashSet<usize>) -> Vec<usize> {
+    if !is_british(table) || !PARENT.iter().any(|own| table.has_heading(own)) {
+        return Vec::new();
     }
-    let (mut gone, mut shells, mut parents) = (Vec::new(), Vec::new(), HashSet::default());
-    for (number, row) in table.rows.iter().enumerate() {
+    let (mut shells, mut parents) = (Vec::new(), HashSet::default());
+    for (number, row) in table.rows.iter().enumerate().filter(|(number, _)| !gone.contains(number)) {
         let fields = table.fields(row);
         let code =
             |names: &[&str]| fields.text(names).map(|own| without_zero(&own).unwrap_or(&own).to_lowercase());
-        if HISTORICAL.iter().any(|(name, own)| code(&[name]).as_deref() == Some(own)) {
-            gone.push(number);
-            continue;
-        }
         parents.extend(code(&PARENT));
         shells.extend(code(&CLASS).filter(|own| own == SHELL).and(code(&ADDRESS_IDS[..1])).zip(Some(number)));
     }
-    [gone, shells.into_iter().filter(|(id, _)| parents.contains(id)).map(|(_, number)| number).collect()]
+    shells.into_iter().filter(|(id, _)| parents.contains(id)).map(|(_, number)| number).collect()
 }
 
 fn is_french(table: &Table) -> bool {
@@ -61,18 +47,9 @@ fn is_french(table: &Table) -> bool {
 
 /// Besides those of any sites.
 pub fn read_columns(table: &Table) -> &'static [&'static str] {
-    const BRITISH: &[&str] = &[
-        HISTORICAL[0].0,
-        HISTORICAL[1].0,
-        HISTORICAL[2].0,
-        HISTORICAL[3].0,
-        HISTORICAL[4].0,
-        PARENT[0],
-        PARENT[1],
-    ];
     match (is_french(table), is_british(table)) {
         (true, _) => &[NUMBER, "rep", "suffixe", "nom_voie", "voie_nom", POSITION],
-        (_, true) => BRITISH,
+        (_, true) => &PARENT,
         _ => &[],
     }
 }
@@ -83,16 +60,15 @@ pub fn french_name(fields: &Fields) -> Option<String> {
     Some(Vec::from_iter(parts.into_iter().flatten()).join(" "))
 }
 
-/// They stay in the plan, as sites that are not wanted, unless they are `required`.
+/// With those that are `left` out already. They stay in the plan, as sites that are not wanted, unless they are `required`.
 pub fn leave_out_non_premises(
     table: &Table,
     renames: &Renames,
+    mut left: IndexMap<String, Vec<usize>>,
     sites: &mut [Site],
 ) -> Result<(), ImportError> {
     let text =
         |row: usize, name| table.fields(&table.rows[row]).text(&[name]).unwrap_or_default().to_lowercase();
-    let rows = if is_french(table) { 0..sites.len() } else { 0..0 };
-    let streets = rows.filter(|&row| text(row, NUMBER).trim_end_matches(".0") == NO_ADDRESS).collect();
     let has_positions = is_french(table) && table.has_heading(POSITION);
     let has_own_ids =
         table.heading(ID).is_some_and(|heading| ADDRESS_IDS.contains(&heading) && !renames.names(heading));
@@ -103,9 +79,8 @@ pub fn leave_out_non_premises(
             .unwrap_or(POSITIONS.len())
     };
     let (mut best, mut repeats) = (HashMap::default(), Vec::new());
-    let [gone, shells] = british_non_premises(table);
-    let has_id =
-        |row: usize| !table.cell(&table.rows[row], ID).text.is_empty() && gone.binary_search(&row).is_err();
+    let gone = HashSet::from_iter(left.values().flatten().copied());
+    let has_id = |row: usize| !table.cell(&table.rows[row], ID).text.is_empty() && !gone.contains(&row);
     for (row, site) in
         sites.iter().enumerate().filter(|&(row, _)| (has_positions || has_own_ids) && has_id(row))
     {
@@ -120,15 +95,17 @@ pub fn leave_out_non_premises(
                 .fault(&format!("{id} is also the id in {first}; {advice}")));
         }
     }
-    for (mut rows, what) in [
-        (streets, "streets with no addresses"),
-        (repeats, "further positions of an address"),
-        (gone, "historical addresses"),
-        (shells, "blocks beside their flats"),
-    ] {
+    left.insert("further positions of an address".into(), repeats);
+    left.insert("blocks beside their flats".into(), british_shells(table, &gone));
+    for (what, mut rows) in left {
         let is_own_word = |row: usize| sites[row].is_source || sites[row].is_required;
         rows.retain(|&row| !is_own_word(row));
-        rows.iter().for_each(|&row| (sites[row].is_unwanted, sites[row].premises) = (true, Some(0)));
+        for &row in &rows {
+            // A forest, or a house that is gone, is in the way of no drop.
+            let site = &mut sites[row];
+            (site.is_unwanted, site.premises, site.is_building, site.outline) =
+                (true, Some(0), false, Default::default());
+        }
         if !rows.is_empty() {
             let rows = first_few(rows.iter().map(|&row| table.row_name(table.rows[row].number)));
             table.account.note(format!("has {what}, which count as `serve` 0: {rows}"));

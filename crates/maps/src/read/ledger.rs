@@ -3,6 +3,7 @@
 
 use crate::ImportError;
 use crate::error::{all_or_faults, first_few, quote, quote_all};
+use api::Question;
 use indexmap::{IndexMap, IndexSet};
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -33,17 +34,9 @@ struct Entries {
     priced: IndexSet<String>,
     /// Files, and the currencies of their amounts.
     currencies: IndexSet<(String, String)>,
-    /// The most that any file made of each `--built`.
-    built: IndexMap<String, Heed>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Heed {
-    /// A column of statuses happens not to have it.
-    NotNeeded,
-    /// It stands in a column that is not taken for one.
-    Missed,
-    Used,
+    /// Each flag of an answer, with a value that is for a column of some layer.
+    heeded: IndexSet<(&'static str, String)>,
+    questions: Vec<Question>,
 }
 
 /// A feature that one flag passed over.
@@ -119,11 +112,13 @@ impl Account<'_> {
         });
     }
 
-    pub fn heed(self, built: &str, heed: Heed) {
-        self.enter(|all| {
-            let most = all.built.entry(built.into()).or_insert(heed);
-            *most = heed.max(*most);
-        });
+    pub fn heed(self, flag: &'static str, answer: &str) {
+        self.enter(|all| all.heeded.insert((flag, answer.into())));
+    }
+
+    /// The import goes on only to find its other questions.
+    pub fn ask(self, question: Question) {
+        self.enter(|all| all.questions.push(question));
     }
 
     pub fn computed(self, column: &str) {
@@ -166,14 +161,17 @@ impl Ledger {
         ))
     }
 
-    /// Whoever says what is built counts on the rest being left out.
-    pub fn check_built(&self, given: &[String]) -> Result<(), ImportError> {
-        let is_lost = |own: &&String| self.entries().built.get(*own).is_none_or(|&heed| heed == Heed::Missed);
-        let Some(lost) = given.iter().find(is_lost) else { return Ok(()) };
-        Err(ImportError(format!(
-            "no existing cable has the status {}. Name its column, as --built HEADING=VALUE. To leave out roads, give them the price `never`",
-            quote(lost)
-        )))
+    pub fn is_heeded(&self, flag: &'static str, answer: &str) -> bool {
+        self.entries().heeded.contains(&(flag, answer.into()))
+    }
+
+    pub fn questions(&self) -> Vec<Question> {
+        self.entries().questions.clone()
+    }
+
+    /// For when all the files have been read, and before the long work. The questions are all that there is to say.
+    pub fn require_answers(&self) -> Result<(), ImportError> {
+        if self.entries().questions.is_empty() { Ok(()) } else { Err(ImportError(String::new())) }
     }
 
     pub fn has_heading(&self, heading: &str) -> bool {
@@ -215,7 +213,7 @@ impl Ledger {
     }
 
     /// Every feature was taken, or is named, or fails the import. Returns the remarks and the warnings.
-    pub fn close(self) -> Result<[IndexSet<String>; 2], ImportError> {
+    pub fn close(&self) -> Result<[IndexSet<String>; 2], ImportError> {
         let Entries { mut remarks, mut warnings, parts, left, .. } = std::mem::take(&mut *self.entries());
         for ((file, _), parts) in parts {
             let unread = quote_all(parts.iter().filter(|(_, is_read)| !**is_read).map(|(name, _)| name));

@@ -2,16 +2,20 @@
 
 mod addresses;
 mod choice;
+pub mod dates;
 pub mod encoding;
 mod exchanges;
 pub mod gis;
 pub mod given;
+pub mod kinds;
 pub mod ledger;
 pub mod place;
 pub mod report;
+pub mod schema;
 pub mod sheet;
 pub mod site;
 pub mod sites;
+mod standing;
 pub mod table;
 pub mod tags;
 mod walls;

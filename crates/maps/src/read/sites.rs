@@ -6,6 +6,7 @@ use super::sheet::columns::{
     Form, ID, LATITUDE, LONGITUDE, NAME, PREMISES, REQUIRED, REVENUE, SERVE, SOURCE, X, Y,
 };
 use super::site::Site;
+use super::standing::Standing;
 use super::table::{Cell, Hints, Numbers, Row, Table, yes_or_no};
 use super::word::is_blank;
 use super::{addresses, exchanges};
@@ -62,8 +63,8 @@ impl<'a> Sites<'a> {
         budget.spend(table.rows.len().saturating_mul(BYTES_PER_ROW + 8 * letters))?;
         let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);
         let (revenues, axes) = (table.numbers(REVENUE), [X, Y].map(|axis| table.numbers(axis)));
-        let has_sources = exchanges::are_marked(&table, hints.columns.of(form, SOURCE).is_some())?
-            && !hints.columns.denies(form, SOURCE);
+        let has_sources = !hints.columns.denies(form, SOURCE)
+            && (hints.columns.of(form, SOURCE).is_some() || exchanges::are_marked(&table)?);
         let reading = Reading {
             table: &table,
             form,
@@ -83,8 +84,10 @@ impl<'a> Sites<'a> {
             ));
         }
         require_serve(&table, &all)?;
-        addresses::leave_out_non_premises(&table, &hints.columns, &mut all)?;
-        table.say_unread(addresses::read_columns(&table));
+        let Standing { left, headings } = Standing::of(&table, is_osm, hints, budget)?;
+        addresses::leave_out_non_premises(&table, &hints.columns, left, &mut all)?;
+        let read = headings.iter().map(String::as_str).chain(addresses::read_columns(&table).iter().copied());
+        table.say_unread(&Vec::from_iter(read));
         Ok(Self { all, table, doubt_of_axes })
     }
 
@@ -131,7 +134,7 @@ impl Reading<'_> {
         let french = || addresses::french_name(&fields);
         let name = text(NAME).or_else(address).or_else(french).unwrap_or_else(|| id.clone());
         strip_plan(&mut fields);
-        let is_source = self.has_sources && is_exchange(&cell(SOURCE))?;
+        let is_source = self.has_sources && self.is_exchange(&cell(SOURCE))?;
         for &column in
             self.form.columns.iter().filter(|&&own| own != SOURCE || (self.has_sources && !self.is_osm))
         {
@@ -175,6 +178,12 @@ impl Reading<'_> {
             stated_revenue: None,
             stays: false,
         })
+    }
+
+    /// A column that the user names holds nothing else.
+    fn is_exchange(&self, cell: &Cell) -> Result<bool, ImportError> {
+        let is_strict = self.hints.columns.of(self.form, SOURCE).is_some() && !is_blank(cell.text);
+        Ok(if is_strict { cell.flag()? } else { yes_or_no(cell.text) } == Some(true))
     }
 
     fn revenue(&self, row: &Row) -> Result<Amount, ImportError> {
@@ -246,13 +255,6 @@ impl Reading<'_> {
         );
         Some(ImportError::in_file(table.file, fault))
     }
-}
-
-fn is_exchange(cell: &Cell) -> Result<bool, ImportError> {
-    let advise = |ImportError(fault)| {
-        ImportError(format!("{fault}; if it marks no exchanges, give --column source=none"))
-    };
-    Ok(!is_blank(cell.text) && cell.flag().map_err(advise)? == Some(true))
 }
 
 /// `lat` and `lon` are in WGS 84, unless the user says otherwise of this very file.

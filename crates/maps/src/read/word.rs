@@ -1,5 +1,8 @@
 //! Words, however they are spelt.
 
+/// These stand for a road's class, whatever its own file calls that.
+pub const CLASS: &[&str] = &["class", HIGHWAY, "fclass", "link_type", "road_class", "road_type", "type"];
+pub const HIGHWAY: &str = "highway";
 /// How programs write an empty cell, as in `NaN`, `<Null>` or `#N/A`.
 const BLANKS: [&str; 5] = ["na", "nan", "nat", "none", "null"];
 

@@ -1,13 +1,14 @@
 //! Which of a layer's lines are roads on the ground. Each one that is left out is reported.
 
+use super::junctions::{Ends, Marks};
 use crate::error::quote;
 use crate::price::role::Role;
 use crate::price::tariffs::{Price, Tariffs};
-use crate::read::gis::{Attributes, Feature, Geometry, Purpose, Shape};
+use crate::read::gis::{Attributes, Feature, Fields, Geometry, Purpose, Shape};
+use crate::read::kinds::{Saying, Sieve, Status, with_folders};
 use crate::read::report::{Kind, Report};
+use crate::read::schema::{Column, OURS};
 use crate::read::tags::level::{self, Level};
-use crate::read::tags::road_status::RoadStatuses;
-use crate::read::tags::status::Saying;
 use crate::read::tags::{self, CLASS, HIGHWAY, Meaning, Tagged};
 use crate::{Budget, ImportError};
 
@@ -15,7 +16,12 @@ pub struct Sorter<'a> {
     pub is_osm: bool,
     pub has_highways: bool,
     pub tariffs: &'a Tariffs,
-    pub statuses: RoadStatuses<'a>,
+    pub sieve: &'a Sieve<'a>,
+    /// The layer or the folders that the user asked for.
+    pub asked: Option<&'a str>,
+    /// The columns that its schema puts in OpenStreetMap's tags, with their headings.
+    pub tagged: Vec<(&'a str, &'static Column)>,
+    pub ends: Option<Ends>,
 }
 
 /// What one feature is.
@@ -37,6 +43,7 @@ pub struct Road {
     pub has_osm_nodes: bool,
     /// For a bridge or a tunnel.
     pub unknown_words: Vec<String>,
+    pub marks: Marks,
 }
 
 impl Sorter<'_> {
@@ -47,11 +54,17 @@ impl Sorter<'_> {
         let lines = match feature.geometry.clone() {
             Ok(Some(geometry)) if geometry.shape == Shape::Line => match self.is_osm {
                 true => Ok(vec![Tagged::of_osm(geometry, feature.attributes.clone())]),
-                false => tags::read(geometry, feature.attributes.clone(), budget)?,
+                false => tags::read(geometry, self.in_tags(&feature.attributes), budget)?,
             },
             Ok(_) if Purpose::Roads.passes_over(&feature.attributes) => Ok(Vec::new()),
             other => Err(other.err().unwrap_or("it is not a line".into())),
         };
+        // The user was shown the layer's own columns, some of which are no tags.
+        let own = self
+            .sieve
+            .is_answered()
+            .then(|| with_folders(feature.attributes.fields(), feature.folders(), self.asked));
+        let is_whole = matches!(&lines, Ok(lines) if lines.len() == 1 && lines[0].geometry.parts.len() == 1);
         for line in
             lines.inspect_err(|fault| report.add(Kind::Unreadable, name, fault, at)).unwrap_or_default()
         {
@@ -68,12 +81,18 @@ impl Sorter<'_> {
                     at,
                 );
             }
-            match self.class(&line, meaning) {
+            match self.class(&line, meaning, own.as_ref()) {
                 Ok(class) => roads.push(Road {
                     level: Level::of(&line.fields),
                     price: self.tariffs.of_road(&class, &line.fields),
                     has_osm_nodes: line.has_osm_nodes(),
                     unknown_words: level::unknown_words(&line.fields).collect(),
+                    marks: self
+                        .ends
+                        .as_ref()
+                        .filter(|_| is_whole)
+                        .map(|ends| ends.read(&line.geometry.parts[0], &line.fields))
+                        .unwrap_or_default(),
                     class,
                     geometry: line.geometry,
                     attributes: line.attributes,
@@ -84,8 +103,24 @@ impl Sorter<'_> {
         Ok(sorted)
     }
 
+    fn in_tags(&self, attributes: &Attributes) -> Attributes {
+        if self.tagged.is_empty() {
+            return attributes.clone();
+        }
+        let mut fields = attributes.fields();
+        for (heading, column) in &self.tagged {
+            fields.text(&[heading]).into_iter().for_each(|value| column.add_tags(&value, &mut fields));
+        }
+        fields.into()
+    }
+
     /// Or what says that it is no road on the ground, unless a tariff names that.
-    fn class(&self, Tagged { fields, .. }: &Tagged, meaning: Meaning) -> Result<String, (Kind, Saying)> {
+    fn class(
+        &self,
+        Tagged { fields, .. }: &Tagged,
+        meaning: Meaning,
+        own: Option<&Fields>,
+    ) -> Result<String, (Kind, Saying)> {
         let class = match meaning {
             // Geofabrik's own word for a track still finds its row.
             Meaning::Road(class)
@@ -107,7 +142,10 @@ impl Sorter<'_> {
             self.tariffs.asks_for(Role::Road, if is_class { word } else { &class }, &plain, (key, word))
                 || (has_own_class && self.tariffs.names(&class, fields))
         };
-        match self.statuses.of(fields).into_iter().find(|saying| !is_named(saying)) {
+        let value = |heading: &str| fields.text(&[heading]).or_else(|| own?.text(&[heading]));
+        let Status::Absent(reasons) = self.sieve.status(value) else { return Ok(class) };
+        // A tariff keeps a road that is planned. What the user has left out stays out.
+        match reasons.into_iter().find(|saying| !OURS.is_unbuilt(&saying.1) || !is_named(saying)) {
             Some(saying) => Err((Kind::Unbuilt, saying)),
             None => Ok(class),
         }
@@ -116,5 +154,5 @@ impl Sorter<'_> {
 
 pub fn unnamed(key: &str, value: &str) -> String {
     let value = if value.is_empty() { "blank".into() } else { quote(value) };
-    format!("its `{key}` is {value}, and no tariff names that")
+    format!("its {} is {value}, and no tariff names that", quote(key))
 }

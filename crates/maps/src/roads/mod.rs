@@ -8,6 +8,7 @@ pub mod chains;
 pub mod drops;
 mod halves;
 mod islands;
+mod junctions;
 mod legs;
 mod lines;
 pub mod links;

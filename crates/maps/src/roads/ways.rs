@@ -1,7 +1,7 @@
 //! Roads and existing cables, priced and ready to be joined.
 
+use super::junctions::Ends;
 use super::lines::{Road, Sorted, Sorter, unnamed};
-use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::error::{first_few, quote};
 use crate::hashing::HashSet;
@@ -13,14 +13,16 @@ use crate::price::role::Role;
 use crate::price::row::{DROP, EXISTING};
 use crate::price::tariffs::Tariffs;
 use crate::read::gis::{
-    Attributes, Dataset, Feature, Format, Geometry, Purpose, Reader, is_same_word, strip_plan,
+    Attributes, Dataset, Feature, Format, Geometry, Purpose, Reader, Shape, is_of_plan, is_same_word,
+    strip_plan,
 };
+use crate::read::kinds::{Setting, Sieve, Status, with_folders};
 use crate::read::report::{Kind, Report};
+use crate::read::sheet::renames::STATUS;
 use crate::read::table::Hints;
 use crate::read::tags::level::Level;
-use crate::read::tags::road_status::RoadStatuses;
-use crate::read::tags::status::Status;
 use crate::read::tags::{self, CLASS};
+use crate::{Budget, ImportError};
 use indexmap::IndexMap;
 
 /// For a line that an area has cut off.
@@ -82,16 +84,18 @@ impl Ways {
         let has_highways = tags::has_highways(&layer.features);
         let account = reader.account(dataset.file);
         tags::name_classes(layer.features.iter_mut().filter(|_| !is_osm), &hints.columns, account);
-        let statuses = RoadStatuses::read(
+        let is_read = |heading: &str, value: &str| tariffs.reads(heading, value);
+        let sieve = &sift(
             &layer.features,
             is_osm,
-            hints,
             dataset.layer,
-            |name| tariffs.has_column(name),
-            account,
-        );
-        let statuses = statuses.map_err(|fault| ImportError::in_file(account.file, fault))?;
-        let sorter = &Sorter { is_osm, has_highways, tariffs, statuses };
+            Setting::new(Purpose::Roads, hints, account, &is_read),
+            reader.budget,
+        )?;
+        let (tagged, ends) =
+            (sieve.published().filter(|own| own.1.has_tags()).collect(), Ends::of(&sieve.headings));
+        let sorter = &Sorter { is_osm, has_highways, tariffs, sieve, asked: dataset.layer, tagged, ends };
+        let mut marked = Vec::new();
         for sorted in
             reader.budget.map_spending(&layer.features, |feature, budget| sorter.sort(feature, budget))
         {
@@ -99,7 +103,9 @@ impl Ways {
             let Sorted { name, roads, barriers, report: own } = sorted?;
             self.barriers.extend(barriers);
             report.append(own);
-            for Road { class, geometry, attributes, level, price, has_osm_nodes, unknown_words } in roads {
+            for Road { class, geometry, attributes, level, price, has_osm_nodes, unknown_words, marks } in
+                roads
+            {
                 // There a shared node is a junction, by definition. A shared position need not be one.
                 let is_junction = |at: &Position| has_osm_nodes && !twins.contains(&earth::key(*at));
                 let at = Some(geometry.parts[0][0]);
@@ -137,13 +143,23 @@ impl Ways {
                 }
                 // The whole road shows where it passes another level, so what is left of it must not count again.
                 let is_junction = |at: &Position| inside.is_some() || is_junction(at);
-                let name = name.clone();
+                let (name, first) = (name.clone(), self.lines.len());
                 self.add(
                     Way { name, role: Role::Road, class, price, level, attributes },
                     polylines,
                     is_junction,
                 );
+                // An area to avoid may have cut an end off.
+                let ends = [(first, 0), (self.lines.len().saturating_sub(1), 1)];
+                for ((line, end), mark) in ends.into_iter().zip(marks).filter(|_| first < self.lines.len()) {
+                    let positions = &self.lines[line].positions;
+                    let mark = mark.filter(|(at, _)| *at == positions[end * (positions.len() - 1)]);
+                    marked.extend(mark.map(|(_, text)| (line, end, text)));
+                }
             }
+        }
+        if let Some(ends) = &sorter.ends {
+            ends.part(&mut self.lines, marked);
         }
         drop_aside((layer.features, drawn));
         if !is_osm {
@@ -176,9 +192,14 @@ impl Ways {
             };
             let at = Some(geometry.parts[0][0]);
             match status {
-                Status::Unbuilt((key, value)) if !tariffs.asks_for(role, &class, &fields, (&key, &value)) => {
-                    report.add(Kind::UnbuiltCable, &name, unnamed(&key, &value), at);
-                    continue;
+                Status::Absent(reasons) => {
+                    let mut reasons = reasons.iter();
+                    if let Some((key, value)) =
+                        reasons.find(|own| !tariffs.asks_for(role, &class, &fields, (&own.0, &own.1)))
+                    {
+                        report.add(Kind::UnbuiltCable, &name, unnamed(key, value), at);
+                        continue;
+                    }
                 }
                 Status::Assumed((key, value)) if words.insert(value.clone()) => {
                     let detail =
@@ -207,6 +228,28 @@ impl Ways {
         }
         self.ways.push(way);
     }
+}
+
+/// An `.osm.pbf` is known without a look at its tags, unless the user has named one.
+fn sift<'a>(
+    features: &[Feature],
+    is_osm: bool,
+    asked: Option<&str>,
+    setting: Setting<'a>,
+    budget: &Budget,
+) -> Result<Sieve<'a>, ImportError> {
+    let hints = setting.hints;
+    let is_named =
+        hints.dig.iter().any(|own| own.contains('=')) || hints.columns.all(STATUS).any(|own| own != "none");
+    let features = if is_osm && !is_named { &[] } else { features };
+    // If all lie in `Proposed`, they are the routes that the planner proposes to dig.
+    let has_folders = features.iter().any(|own| own.folders() != features[0].folders());
+    let fields = |own: &Feature| {
+        let fields = Some(own.attributes.fields())
+            .filter(|fields| own.shape() == Some(Shape::Line) && !is_of_plan(fields))?;
+        Some(if has_folders { with_folders(fields, own.folders(), asked) } else { fields })
+    };
+    Sieve::new(features, fields, |own| Some(own.geometry.as_ref().ok()?.as_ref()?.metres()), setting, budget)
 }
 
 fn line(polyline: Vec<Position>, level: Level, is_junction: impl Fn(&Position) -> bool) -> Line {

@@ -9,12 +9,12 @@ use crate::error::quote;
 use crate::join::Index;
 use crate::read::gis::write::defuse_formula;
 use crate::read::gis::{Shape, is_dropped, is_of_plan};
+use crate::read::kinds::Status;
 use crate::read::sheet::columns::{
     COST, Column, FROM, FROM_NAME, KILOMETRES, REVERSE_COST, SOURCE, TARGET, TO,
 };
 use crate::read::sheet::without_zero;
 use crate::read::table::{Row, Table};
-use crate::read::tags::status::{Status, Statuses};
 use std::collections::HashMap;
 use steiner::format::Scale;
 
@@ -60,14 +60,14 @@ pub fn read(
 }
 
 /// Of existing cable. Returns what a reader of the plan should know of it.
-pub fn leave_out_unbuilt(table: &mut Table, statuses: &Statuses) -> Result<Vec<String>, ImportError> {
+pub fn leave_out_unbuilt(table: &mut Table, statuses: Vec<Status>) -> Vec<String> {
     let (before, mut unknown) = (table.rows.len(), None);
-    for row in std::mem::take(&mut table.rows) {
-        match statuses.of(&table.row_name(row.number), &table.fields(&row), row.folders())? {
-            Status::Unbuilt(_) => continue,
+    for (row, status) in std::mem::take(&mut table.rows).into_iter().zip(statuses) {
+        match status {
+            Status::Absent(_) => continue,
             Status::Assumed((key, value)) => _ = unknown.get_or_insert(format!("{key}={value}")),
-            Status::Built if is_dropped(&table.fields(&row)) => continue,
-            Status::Built => {}
+            Status::There if is_dropped(&table.fields(&row)) => continue,
+            Status::There => {}
         }
         table.rows.push(row);
     }
@@ -76,7 +76,7 @@ pub fn leave_out_unbuilt(table: &mut Table, statuses: &Statuses) -> Result<Vec<S
         .map(|count| format!("Cables that are not built or not in service, and were left out: {count}."));
     let unknown = unknown
         .map(|word| format!("Cable with no status, such as that with {}, counts as built.", quote(&word)));
-    Ok(skipped.into_iter().chain(unknown).collect())
+    skipped.into_iter().chain(unknown).collect()
 }
 
 pub fn read_existing(

@@ -118,7 +118,7 @@ fn a_descriptions_table_is_read_whole_and_beside_other_data() {
     assert_eq!(column(&town(kml(&site)), "site"), json!(["Mühle O'Neill &nosuch;"]));
     let data = r#"<ExtendedData><Data name="stroke"><value>red</value></Data></ExtendedData>"#;
     let cable = placemark(&shape("LineString", &DIRECT), &(table("status", "planned") + data));
-    Town { existing: Some(kml(&cable)), ..block() }.plan().assert_costs(100.0);
+    Town { existing: Some(kml(&cable)), ..block() }.whole().plan().assert_costs(100.0);
 }
 
 #[test]
@@ -139,7 +139,7 @@ fn a_computed_column_is_refused_if_anything_would_read_it() {
         Town { existing: Some(with("n, status AS ('planned')")), ..block() },
         "`status` is computed",
     );
-    let roads = Town { roads: with("n, surface AS ('rock')"), ..block() };
+    let roads = Town { roads: with("n, surface AS ('rock')"), ..block() }.whole();
     assert!(roads.said().contains("`surface` is computed"));
     assert_refused(Town { tariffs: Some("surface,price\nrock,9\n*,1"), ..roads }, "`surface` is computed");
 }
@@ -202,7 +202,7 @@ fn a_descriptions_table_may_lie_on_its_side_or_hold_any_sign() {
     ] {
         let description = format!("<description><![CDATA[<table>{rows}</table>]]></description>");
         let existing = Some(kml(&placemark(&shape("LineString", &DIRECT), &description)));
-        Town { existing, ..block() }.plan().assert_costs(100.0);
+        Town { existing, ..block() }.whole().plan().assert_costs(100.0);
     }
 }
 

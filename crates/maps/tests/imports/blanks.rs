@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde_json::json;
 
-const EITHER: &str = "may be a value, or a blank";
+const EITHER: &str = "--as-written";
 
 /// One track of 100 m in this zone.
 fn priced(zone: &str, rows: &str) -> Town {
@@ -32,7 +32,7 @@ fn a_programs_blank_in_a_tariff_matches_anything() {
         priced("1.10", rows).plan().assert_costs(200.0);
     }
     for value in ["none", "NAT"] {
-        priced("1.10", &format!("lane,7,9\ntrack,{value},2")).plan().assert_costs(900.0);
+        priced("1.10", &format!("lane,7,9\ntrack,{value},2")).whole().plan().assert_costs(900.0);
     }
 }
 
@@ -50,12 +50,15 @@ fn a_word_with_two_readings_is_refused_where_they_differ() {
         "track,NA,never\n*,*,9",
     ] {
         let fault = priced("CE", rows).fault();
-        assert!(fault.contains("row 2, column `zone`") && fault.contains(EITHER), "{rows}: {fault}");
+        assert!(
+            fault.contains("row 2 (") && fault.contains("under `zone`") && fault.contains(EITHER),
+            "{rows}: {fault}"
+        );
     }
     // R may have written the roads' blanks too.
     let roads = layer(["NA", "CE"].map(|zone| line(&DIRECT, json!({"class": "track", "zone": zone}))));
     assert_refused(Town { roads: roads.clone(), ..priced("", "track,NA,2\n*,*,9") }, EITHER);
-    Town { roads, ..priced("", "track,NA,2\n,,9") }.plan().assert_costs(200.0);
+    Town { roads, ..priced("", "track,NA,2\n,,9") }.whole().plan().assert_costs(200.0);
 }
 
 fn on_gravel(rows: &str) -> Town {
@@ -70,13 +73,15 @@ fn na_is_no_surface() {
 
 #[test]
 fn a_word_for_anything_turns_no_row_off() {
-    for rows in
-        ["track,any,2\n*,*,9", "track,All,2\nlane,sett,9", "any,gravel,2\n*,*,9", "track,alle,2\nalle,alle,9"]
-    {
+    for rows in ["track,any,2\n*,*,9", "track,All,2\nlane,sett,9", "any,gravel,2\n*,*,9"] {
         on_gravel(rows).plan().assert_costs(200.0);
     }
     assert!(on_gravel("track,any,never\n*,*,9").fault().contains("forbid"));
-    for rows in ["track,sett,5\ntrack,other,2\n*,*,9", "track,mind,2\nlane,sett,9\nmind,mind,5"] {
+    for rows in [
+        "track,sett,5\ntrack,other,2\n*,*,9",
+        "track,mind,2\nlane,sett,9\nmind,mind,5",
+        "track,alle,2\nalle,alle,9",
+    ] {
         assert_refused(on_gravel(rows), EITHER);
     }
     assert_refused(priced("CE", "track,any,2\n*,*,9"), EITHER);
@@ -91,9 +96,8 @@ fn a_list_or_a_phrase_turns_no_row_off() {
         "*,gravel;dirt,2",
         "Tracks,*,2",
         "track roads,*,2",
-        "lead-in,*,2",
     ] {
-        assert_refused(on_gravel(format!("{rows}\n*,*,9").leak()), "Give each value a row of its own");
+        assert_refused(on_gravel(format!("{rows}\n*,*,9").leak()), EITHER);
     }
     for rows in ["track,any surface,2\n*,*,9", "track,%,2\n*,*,9", "lane,*,9\nAll other roads,*,2"] {
         assert_refused(on_gravel(rows), EITHER);
@@ -103,7 +107,7 @@ fn a_list_or_a_phrase_turns_no_row_off() {
 #[test]
 fn a_list_is_a_value_where_a_road_has_it_or_no_price_depends_on_it() {
     for rows in ["lane;path,*,2\n*,*,9", "track,gravel;dirt,2\ntrack,gravel,9", "track;path,*,9\n*,*,9"] {
-        on_gravel(rows).plan().assert_costs(900.0);
+        on_gravel(rows).whole().plan().assert_costs(900.0);
     }
     priced("CE;NW", "track,CE;NW,2\n*,*,9").plan().assert_costs(200.0);
 }
@@ -116,19 +120,18 @@ fn drops_and_fees_may_be_in_the_plural() {
         ..priced("", "")
     };
     let cost = |class: &str| town(format!("class,price\n{class},7\n*,1")).plan().cost;
-    for (written, class) in
-        [("drops", "drop"), ("Drop cable", "drop"), ("connections", "connection"), ("premises", "premise")]
-    {
+    for (written, class) in [("drops", "drop"), ("connections", "connection"), ("premises", "premise")] {
         assert!(cost(written) == cost(class) && cost(class) > cost("lane"), "{written}");
     }
+    assert_refused(town("class,price\nDrop cable,7\n*,1".into()), EITHER);
     assert_refused(town("drops,7\n\nclass,price\n*,1".into()), "row 1 reads like");
 }
 
 #[test]
 fn a_word_for_anything_may_be_a_roads_own() {
     priced("all", "track,all,2\n*,*,9").plan().assert_costs(200.0);
-    priced("CE", "track,all,2\ntrack,*,9").plan().assert_costs(900.0);
-    on_gravel("track,other,2\ntrack,*,9\n*,*,5").plan().assert_costs(900.0);
+    priced("CE", "track,all,2\ntrack,*,9").whole().plan().assert_costs(900.0);
+    on_gravel("track,other,2\ntrack,*,9\n*,*,5").whole().plan().assert_costs(900.0);
 }
 
 #[test]
@@ -141,12 +144,7 @@ fn to_cross_any_barrier_is_to_cross_one() {
 
 #[test]
 fn an_unknown_word_for_anything_turns_no_row_off() {
-    known::fails("a-word-for-anything-turns-a-tariff-off", "the row is off", || {
-        let cost = on_gravel("track,yoyote,2\n*,*,9")
-            .import(&Budget::unlimited())
-            .map(|own| Solved::new(own.file).cost);
-        assert!(cost.is_err() || cost == Ok(on_gravel("track,*,2\n*,*,9").plan().cost), "the row is off");
-    });
+    assert_refused(on_gravel("track,yoyote,2\n*,*,9"), "asks for `yoyote` under `surface`");
 }
 
 #[test]
@@ -158,9 +156,12 @@ fn na_among_provinces_is_a_province() {
         ("CE", "track,NA,2\ntrack,*,9", 900.0),
         ("CE", "lane,NA,2\n*,*,9", 900.0),
     ] {
-        priced(zone, rows).plan().assert_costs(cost);
+        priced(zone, rows).whole().plan().assert_costs(cost);
     }
-    Town { tariffs: Some("zone,price\n-,2\nother,9\n"), ..priced("CE", "") }.plan().assert_costs(900.0);
+    Town { tariffs: Some("zone,price\n-,2\nother,9\n"), ..priced("CE", "") }
+        .whole()
+        .plan()
+        .assert_costs(900.0);
 }
 
 #[test]
@@ -186,10 +187,10 @@ fn a_sheet_with_some_blanks_respelt_costs_the_same_or_is_refused() {
         match cost(priced("EMEA", &respelt)) {
             Err(fault) => assert!(fault.contains(EITHER), "{respelt}: {fault}"),
             own => {
-                assert_eq!(own, cost(priced("EMEA", &clean)), "{respelt}");
+                assert_eq!(own, cost(priced("EMEA", &clean).whole()), "{respelt}");
                 read += 1;
             }
         }
     }
-    assert!(read > 100, "{read}");
+    assert!(read > 50, "{read}");
 }

@@ -4,13 +4,20 @@ use crate::addresses::hints;
 use crate::files::workbook_with;
 use crate::saved::{DIRECT, ROUND, block, folder, kml, placemark, shape};
 use crate::sheets::{assert_refused, town};
-use crate::statuses::{cables, road};
+use crate::statuses::{ASKED, cables, road};
 use crate::town::{Solved, Town, dataset};
 use gridwise_maps::{Budget, Hints, Import};
 use serde_json::{Value, json};
 
 fn given(town: Town, columns: &[&str], built: &[&str]) -> Town {
-    Town { hints: Hints { built: built.iter().map(ToString::to_string).collect(), ..hints(columns) }, ..town }
+    Town {
+        hints: Hints {
+            built: built.iter().map(ToString::to_string).collect(),
+            dig: town.hints.dig.clone(),
+            ..hints(columns)
+        },
+        ..town
+    }
 }
 
 fn column(heading: &str, values: Value) -> Town {
@@ -19,14 +26,13 @@ fn column(heading: &str, values: Value) -> Town {
 
 #[test]
 fn no_status_for_one_file_frees_no_planned_cable_of_another() {
-    let roads = || road(json!({"resurfacing_status": "planned"}));
-    assert_refused(roads(), "--column status=none");
+    let roads = || road(json!({"resurfacing_status": "planned"})).all_roads();
     for own in [json!({"status": "planned"}), json!({"state": "planned"}), json!({"built": "no"})] {
         let both = Town { existing: cables(&[own]).existing, ..roads() };
         given(both, &["status=none"], &[]).plan().assert_costs(100.0);
     }
     let existing = Some(kml(&folder("Planned", &placemark(&shape("LineString", &DIRECT), ""))));
-    assert_refused(given(Town { existing, ..roads() }, &["status=none"], &[]), "lies in `Planned`");
+    assert_refused(given(Town { existing, ..roads() }, &["status=none"], &[]), "`folder`: `Planned`");
     given(column("status", json!(["planned"])), &["status=none"], &["planned"]).plan().assert_costs(0.0);
     for own in [
         json!({"name": "Future Park"}),
@@ -49,12 +55,16 @@ fn a_code_for_built_is_not_the_yes_of_another_column() {
 fn a_value_for_built_that_nothing_heeds_is_refused() {
     let with = |built| given(column("vaihe", json!(["kesken", "valmis"])), &[], &[built]);
     assert_refused(with("valmis"), "--built HEADING=VALUE");
-    assert_refused(with("viahe=valmis"), "`viahe=valmis`");
+    assert_refused(with("viahe=valmis"), "`vaihe`: `kesken`");
+    assert_refused(with("vaihe=valmiss"), "`vaihe`: `kesken`");
+    assert_refused(given(cables(&[json!({})]), &[], &["vaihe=valmis"]), "`vaihe=valmis` is for no cable");
     with("vaihe=valmis").plan().assert_costs(100.0);
-    assert_refused(given(road(json!({"tila": "kesken"})), &["status=tila"], &["valmis"]), "`never`");
+    assert_refused(
+        given(road(json!({"tila": "kesken"})), &["status=tila"], &["valmis"]),
+        "--dig HEADING=VALUE",
+    );
     let this_quarter = cables(&[json!({"status": 8, "id": 9})]);
     given(this_quarter, &[], &["8", "9"]).plan().assert_costs(0.0);
-    given(road(json!({"status_1": "proposed"})), &[], &["proposed"]).plan().assert_costs(100.0);
 }
 
 #[test]
@@ -64,24 +74,23 @@ fn codes_under_any_heading_of_a_status_are_asked_about() {
         given(column(heading, json!([1, 8])), &[], &["8"]).plan().assert_costs(100.0);
     }
     column("status_dat", json!(["2020-01-01"])).plan().assert_costs(0.0);
-    cables(&[json!({"built": "yes", "status_by": "survey"})]).plan().assert_costs(0.0);
 }
 
 #[test]
 fn cable_that_is_set_apart_from_built_cable_is_asked_about() {
-    assert_refused(column("type", json!(["New", "Existing"])), "may not be built");
-    assert_refused(column("état", json!(["en étude", "en service"])), "may not be built");
+    assert_refused(column("type", json!(["New", "Existing"])), ASKED);
+    assert_refused(column("état", json!(["en étude", "en service"])), ASKED);
     given(column("type", json!(["New", "Existing"])), &[], &["type=existing"]).plan().assert_costs(100.0);
-    column("type", json!(["passive", "active"])).plan().assert_costs(0.0);
     column("comment", json!(["48 fibres", "existing"])).plan().assert_costs(0.0);
     let [direct, round] = [&DIRECT[..], &ROUND[..2]].map(|own| placemark(&shape("LineString", own), ""));
     let beside = |name| Town {
         existing: Some(kml(&(folder(name, &direct) + &folder("Existing", &round)))),
         ..block()
     };
-    assert_refused(beside("New build"), "choose a folder");
-    beside("Leased").plan().assert_costs(0.0);
-    assert_refused(column("description", json!(["Planned"])), "may not be built");
+    assert_refused(beside("New build"), "`New build`");
+    given(beside("New build"), &[], &["Existing"]).plan().assert_costs(100.0);
+    beside("Leased").whole().plan().assert_costs(0.0);
+    assert_refused(column("description", json!(["Planned"])), ASKED);
 }
 
 #[test]
@@ -91,19 +100,13 @@ fn one_odd_value_does_not_turn_each_no_into_a_yes() {
     }
     column("built", json!([0, -1])).plan().assert_costs(100.0);
     column("built", json!([-1, 0])).plan().assert_costs(0.0);
-    for heading in ["constructed", "constructe", "completed", "gebaut"] {
+    for heading in ["constructed", "constructe", "completed"] {
         column(heading, json!([false, true])).plan().assert_costs(100.0);
     }
-    column("installed", json!([0, 2019])).plan().assert_costs(0.0);
-    column("installed", json!(["aerial", "buried"])).plan().assert_costs(0.0);
-}
-
-#[test]
-fn oklahoma_and_an_owner_are_no_statuses() {
-    column("state", json!(["TX", "OK"])).plan().assert_costs(0.0);
-    let owned = ["third party", "leased"].map(|owner| json!({"status": "live", "owner_status": owner}));
-    cables(&owned).plan().assert_costs(0.0);
-    assert_refused(column("fibre_status", json!(["tendered", "dark"])), "it is not known");
+    for values in [json!([0, 2019]), json!(["aerial", "buried"])] {
+        assert_refused(column("installed", values.clone()), ASKED);
+        column("installed", values).whole().plan().assert_costs(0.0);
+    }
 }
 
 #[test]
@@ -133,73 +136,6 @@ fn a_kmls_hidden_folders_are_read_and_named() {
         assert!(town.said().contains("and are read too: `North`"), "{}", town.said());
         town.plan().assert_costs(0.0);
     }
-}
-
-#[test]
-fn kinds_of_cable_in_an_unknown_language_are_asked_about() {
-    for (heading, [planned, built]) in [
-        ("tila", ["suunniteltu", "käytössä"]),
-        ("stav", ["plánováno", "v provozu"]),
-        ("állapot", ["tervezett", "kesz"]),
-        ("状態", ["計画", "運用"]),
-    ] {
-        let town = || cables(&[json!({"id": 1, heading: planned}), json!({"id": 2, heading: built})]);
-        assert_refused(town(), "--built HEADING=VALUE");
-        given(town(), &[], &[&format!("{heading}={built}")]).plan().assert_costs(100.0);
-        given(town(), &["status=none"], &[]).plan().assert_costs(0.0);
-    }
-    column("state", json!(["Thüringen", "Hessen"])).plan().assert_costs(0.0);
-    column("owner", json!(["city", "telco"])).plan().assert_costs(0.0);
-    column("länge", json!([100, 50])).plan().assert_costs(0.0);
-    let owned = ["Süwag", "Telia"].map(|owner| json!({"name": "duct", "owner": owner}));
-    cables(&owned).plan().assert_costs(0.0);
-    let tariffs = Some("class,eigentümer,price\nexisting,Stadt,0.5\n*,,1");
-    Town { tariffs, ..column("eigentümer", json!(["Stadt", "Kreis"])) }.plan().assert_costs(50.0);
-}
-
-#[test]
-fn a_name_does_not_show_that_a_files_language_is_known() {
-    let named =
-        |heading: &str, values: [&str; 2]| cables(&values.map(|own| json!({"name": "7", heading: own})));
-    assert_refused(named("tila", ["suunniteltu", "käytössä"]), "--built HEADING=VALUE");
-    named("city", ["Köln", "Bonn"]).plan().assert_costs(0.0);
-    named("eigentümer", ["Stadt", "Kreis"]).plan().assert_costs(0.0);
-}
-
-#[test]
-fn punctuation_or_an_owners_name_is_no_status() {
-    column("ward", json!(["St Mary’s", "Abbey – east"])).plan().assert_costs(0.0);
-    column("owner", json!(["Telefónica", "Orange"])).plan().assert_costs(0.0);
-}
-
-#[test]
-fn a_status_under_its_heading_in_another_language_is_asked_about() {
-    for (heading, [planned, built]) in [
-        ("tila", ["kesken", "valmis"]),
-        ("Stav", ["1", "2"]),
-        ("stan_kabla", ["Planowany", "Czynny"]),
-        ("estado", ["pendiente", "ejecutado"]),
-        ("estado", ["Pendiente", "Ejecutado"]),
-        ("etat", ["Etude", "Déployé"]),
-        ("stato", ["DA POSARE", "POSATO"]),
-    ] {
-        let town = || cables(&[planned, built].map(|own| json!({"type": "duct", heading: own})));
-        assert_refused(town(), "--built HEADING=VALUE");
-        given(town(), &[], &[&format!("{heading}={built}")]).plan().assert_costs(100.0);
-    }
-    column("estado", json!(["Jalisco", "Sonora"])).plan().assert_costs(0.0);
-    column("Staat", json!(["Bayern", "Hessen"])).plan().assert_costs(0.0);
-    column("situacion", json!(["aéreo", "subterráneo"])).plan().assert_costs(0.0);
-    assert_refused(column("tila", json!(["kesken", "kesken"])), "--built HEADING=VALUE");
-}
-
-#[test]
-fn a_status_in_any_language_is_not_free() {
-    known::fails("a-status-in-an-unknown-language-is-built", "planned cable is free", || {
-        let town = column("vaihe", json!(["kesken", "valmis"]));
-        let cost = town.import(&Budget::unlimited()).ok().map(|own| Solved::new(own.file).cost);
-        assert!(cost.is_none_or(|cost| cost > 99.0), "planned cable is free");
-    });
 }
 
 /// Of two towns that are 10,000 units apart along the first heading.

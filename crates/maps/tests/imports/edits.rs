@@ -27,6 +27,7 @@ fn village() -> Town {
         tariffs: Some("class,price\nconnection,500\nprimary,100\n*,10"),
         ..Town::default()
     }
+    .whole()
 }
 
 fn with_edges(file: &str, edit: impl Fn(&mut Vec<String>)) -> String {

@@ -11,7 +11,7 @@ const KML: &str =
 /// One road of 100 m.
 fn priced(tariffs: &'static str) -> Town {
     let roads = layer([line(&DIRECT, json!({"class": "track", "zone": "a", "# ducts": 4}))]);
-    Town { roads, tariffs: Some(tariffs), ..block() }
+    Town { roads, tariffs: Some(tariffs), ..block() }.all_roads()
 }
 
 fn with_revenues(cells: &[&str]) -> Town {

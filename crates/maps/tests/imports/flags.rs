@@ -35,9 +35,13 @@ fn the_user_says_which_column_is_the_status_the_class_or_the_shape() {
     }
     assert_refused(Town { hints: hints(&["status=stauts"]), ..block() }, "no file has `stauts`");
     for (named, cost) in [("status=status_1", 300.0), ("status=none", 100.0)] {
-        Town { hints: hints(&[named]), ..road(json!({"status_1": "proposed"})) }.plan().assert_costs(cost);
+        Town { hints: hints(&[named]), ..road(json!({"status_1": "proposed"})) }
+            .all_roads()
+            .plan()
+            .assert_costs(cost);
     }
     Town { hints: hints(&["class=art"]), ..road(json!({"art": "river", "type": "line"})) }
+        .all_roads()
         .plan()
         .assert_costs(300.0);
     let routes = "from;to;cost;geom\n1;2;5;LINESTRING(5e5 5e6,6e5 5e6)\n2;3;7;LINESTRING(6e5 5e6,6e5 6e6)\n";

@@ -163,7 +163,8 @@ fn no_feature_attribute_or_layer_is_passed_over_without_a_word() {
         ..Town::default()
     };
     assert!(with(line(street, json!({"kind": "cable"}))).fault().contains("feature 2"));
-    let remarks = with(point(street[1], json!({"revenu": 1}))).import(&Budget::unlimited()).unwrap().remarks;
+    let remarks =
+        with(point(street[1], json!({"revenu": 1}))).whole().import(&Budget::unlimited()).unwrap().remarks;
     assert!(remarks.concat().contains("`revenu`"), "{remarks:?}");
     with(point(street[1], json!({"serve ": 0}))).plan().assert_costs(0.0);
 

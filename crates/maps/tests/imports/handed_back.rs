@@ -2,7 +2,7 @@
 
 use crate::town::{Solved, Town, dataset, layer, lines, point};
 use gridwise_maps::plan::{Comparison, Detail, Drawing};
-use gridwise_maps::{Budget, Import, ImportError, Imported, Rules};
+use gridwise_maps::{Budget, Import, Imported, Refusal, Rules};
 use serde_json::{Value, json};
 
 const TARIFFS: &str = "class,price\nconnection,150\n*,10\n";
@@ -29,7 +29,7 @@ fn next(town: &Town, existing: &[Vec<u8>]) -> Solved {
     Solved::new(import(town, existing).unwrap().file)
 }
 
-fn import(town: &Town, existing: &[Vec<u8>]) -> Result<Imported, ImportError> {
+fn import(town: &Town, existing: &[Vec<u8>]) -> Result<Imported, Refusal> {
     let import = Import {
         roads: Some(dataset(&town.roads)),
         sites: Some(dataset(&town.sites)),

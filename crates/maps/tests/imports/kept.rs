@@ -20,6 +20,7 @@ fn town(keep: &[&str]) -> Town {
         keep: keep.iter().map(|&own| own.into()).collect(),
         ..Town::default()
     }
+    .all_roads()
 }
 
 #[test]

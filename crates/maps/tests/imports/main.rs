@@ -28,6 +28,8 @@ mod places;
 mod plans;
 mod progress;
 mod properties;
+mod published;
+mod questions;
 mod readers;
 mod redrawn;
 mod round_trip;

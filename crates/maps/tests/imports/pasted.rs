@@ -56,13 +56,13 @@ fn a_tariffs_label_is_no_condition_though_roads_have_such_a_tag() {
         "class,price,source\ntrack,0.01,Quote\n*,90,\n",
         "class,price,type\ntrack,0.01,Plough\n*,90,\n",
     ] {
-        assert!(street(SITES, tariffs).fault().contains("call it `comment`"), "{tariffs}");
+        assert!(street(SITES, tariffs).fault().contains("`comment`"), "{tariffs}");
     }
     for tariffs in [
         "class,price,name\ntrack,0.01,Mill Lane\ntrack,5,High Street\n*,90,\n",
         "class,price,name\ntrack,5,High Street\ntrack,0.01,\n*,90,\n",
     ] {
-        street(SITES, tariffs).plan().assert_costs(1.49);
+        street(SITES, tariffs).whole().plan().assert_costs(1.49);
     }
 }
 
@@ -75,7 +75,7 @@ fn a_tariff_for_a_road_that_this_map_lacks_prices_nothing() {
         "class,name,price\ntrack,Unter den Linden,90\nlane,,5\n*,,0.01\n",
         "class,name,price\ntrack,Anger,90\nlane,Graben,9\nlane,,5\n*,,0.01\n",
     ] {
-        let plan = street(SITES, tariffs).plan();
+        let plan = street(SITES, tariffs).whole().plan();
         plan.assert_costs(1.49);
         assert!(!plan.found("unused_tariff").is_empty(), "{tariffs}");
     }
@@ -103,15 +103,16 @@ fn a_card_that_labels_only_a_few_rows_has_none_off() {
     ] {
         assert!(street(SITES, tariffs).fault().contains("`comment`"), "{tariffs}");
     }
-    street(SITES, "class,ref,price\ntrack,A38,never\n*,,0.01\n").plan().assert_costs(1.49);
+    street(SITES, "class,ref,price\ntrack,A38,never\n*,,0.01\n").whole().plan().assert_costs(1.49);
 }
 
 #[test]
 fn a_label_that_looks_like_a_street_turns_no_row_off() {
-    known::fails("a-label-like-a-street-turns-a-tariff-off", "the row is off", || {
-        let town = street(SITES, "class,name,price\ntrack,Green Lane,0.01\n*,,90\n");
-        assert!(town.import(&Budget::unlimited()).is_err() || town.plan().cost < 2.0, "the row is off");
-    });
+    let fault = street(SITES, "class,name,price\ntrack,Green Lane,0.01\n*,,90\n").fault();
+    assert!(
+        fault.contains("asks for `Green Lane` under `name`") && fault.contains("have `Mill Lane`"),
+        "{fault}"
+    );
 }
 
 #[test]
@@ -122,7 +123,7 @@ fn the_name_of_a_layer_is_no_level() {
             line(&[[0.0, -200.0], [0.0, 0.0], [0.0, 200.0]], other),
         ]);
         let sites = layer([[-200.0, 0.0], [0.0, 200.0]].map(|at| point(at, json!({}))));
-        Town { roads, sites, ..Town::default() }.plan().found("bridge").len()
+        Town { roads, sites, ..Town::default() }.whole().plan().found("bridge").len()
     };
     assert_eq!(bridges(["roads", "2025"].map(|name| json!({"layer": name}))), 0);
     assert_eq!(

@@ -23,7 +23,7 @@ fn roads(shift: f64) -> Vec<u8> {
 
 fn last_quarter() -> Town {
     let rules = Rules { drops: 1, ..Rules::default() };
-    Town { roads: roads(0.0), sites: sites(&OLD_SITES), rules, ..Town::default() }
+    Town { roads: roads(0.0), sites: sites(&OLD_SITES), rules, ..Town::default() }.whole()
 }
 
 fn this_quarter(shift: f64) -> Town {

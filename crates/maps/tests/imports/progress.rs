@@ -2,7 +2,7 @@
 
 use crate::town::{Solved, Town, area, layer, line, lines, point};
 use gridwise_maps::plan::Detail;
-use gridwise_maps::{Budget, Renames, Rules};
+use gridwise_maps::{Hints, Renames, Rules};
 use serde_json::{Value, json};
 
 const TARIFFS: &str = "class,price\nconnection,150\ndrop,90\n*,10\n";
@@ -15,6 +15,7 @@ fn street(tariffs: &'static str) -> Town {
         roads: lines(&[&[[0.0, 0.0], [500.0, 0.0]]]),
         sites: layer(sites.map(|(id, east)| point([east, 0.0], json!({"id": id, "source": id == "x"})))),
         tariffs: Some(tariffs),
+        hints: Hints { as_of: "2027-06-15".parse().ok(), ..Hints::default() },
         ..Town::default()
     }
 }
@@ -48,8 +49,8 @@ fn cable_that_is_noted_as_unbuilt_is_still_to_pay_with_its_connections() {
     ] {
         noted(street(TARIFFS), column, values).plan().assert_costs(REST);
     }
-    let mut town = noted(street(TARIFFS), "works", [json!("complete"), json!("pending")]);
-    assert!(town.fault().contains("`works` is `pending`"));
+    let mut town = noted(street(TARIFFS), "works", [json!("complete"), json!("planned")]);
+    assert!(town.fault().contains("`works`: `planned` (0.30 km)"));
     town.hints.columns = Renames::parse(&["status=works".to_owned()]).unwrap();
     town.plan().assert_costs(REST);
     // Built cable beyond a gap connects nobody.
@@ -59,7 +60,7 @@ fn cable_that_is_noted_as_unbuilt_is_still_to_pay_with_its_connections() {
 
 /// A street whose road has these attributes.
 fn flagged(attributes: Value) -> Town {
-    Town { roads: layer([line(&[[0.0, 0.0], [500.0, 0.0]], attributes)]), ..street(TARIFFS) }
+    Town { roads: layer([line(&[[0.0, 0.0], [500.0, 0.0]], attributes)]), ..street(TARIFFS) }.all_roads()
 }
 
 fn in_full(town: &Town) -> Value {
@@ -110,20 +111,26 @@ fn only_a_date_counts_as_a_yes() {
     {
         noted(street(TARIFFS), "built", [json!(date), json!(null)]).plan().assert_costs(REST);
     }
-    noted(street(TARIFFS), "built", [json!("2026-03-01"), json!("0.0000")]).plan().assert_costs(REST);
-    for doubt in ["planned 2027", "no, due 2027", "Q3 2027", "0000-00-00", "1899-12-30", "33.33"] {
+    for no in ["0.0000", "0000-00-00", "1899-12-30", "planned 2027"] {
+        noted(street(TARIFFS), "built", [json!("2026-03-01"), json!(no)]).plan().assert_costs(REST);
+    }
+    for doubt in ["no, due 2027", "Q3 2027", "2027", "06/07/2027", "33.33"] {
         let fault = noted(street(TARIFFS), "built", [json!("2026-03-01"), json!(doubt)]).fault();
-        assert!(fault.contains(&format!("`built` is `{doubt}`")), "{fault}");
+        assert!(fault.contains(&format!("`built`: `{doubt}`")), "{fault}");
     }
 }
 
 #[test]
 fn a_date_that_is_yet_to_come_makes_no_cable_free() {
-    known::fails("a-date-to-come-counts-as-built", "unbuilt cable is free", || {
-        let town = noted(street(TARIFFS), "install_date", [json!("2026-03-01"), json!("2098-03-01")]);
-        let cost = town.import(&Budget::unlimited()).ok().map(|own| Solved::new(own.file).cost);
-        assert!(cost.is_none_or(|cost| cost >= REST), "unbuilt cable is free");
-    });
+    for later in ["2098-03-01", "2027-06-16", "16.6.2027", "Jul 2027", "2028", "20270616"] {
+        let mut town = noted(street(TARIFFS), "install_date", [json!("2026-03-01"), json!(later)]);
+        town.plan().assert_costs(REST);
+        town.hints.as_of = "2099-01-01".parse().ok();
+        town.plan().assert_costs(0.0);
+    }
+    let mut town = noted(street(TARIFFS), "built", [json!("2001-03-01"), json!("2098-03-01")]);
+    town.hints.as_of = None;
+    town.plan().assert_costs(REST);
 }
 
 #[test]
@@ -137,10 +144,10 @@ fn a_note_counts_beside_a_roads_column_that_begins_alike() {
 
 #[test]
 fn a_column_that_is_named_for_the_roads_is_a_note_only_if_it_was_written_over() {
-    let mut town = flagged(json!({"works": "pending"}));
+    let mut town = flagged(json!({"works": "in progress"}));
     town.hints.columns = Renames::parse(&["status=works".to_owned()]).unwrap();
     Town { existing: edited(in_full(&town), |_| {}), ..town.clone() }.plan().assert_costs(0.0);
-    let note = |own: &mut Value| own["works"] = json!(if own["to"] == "b" { "pending" } else { "built" });
+    let note = |own: &mut Value| own["works"] = json!(if own["to"] == "b" { "in progress" } else { "built" });
     Town { existing: edited(in_full(&town), note), ..town }.plan().assert_costs(REST);
 }
 
@@ -167,7 +174,8 @@ fn the_roads_say_which_columns_of_an_older_plan_are_theirs() {
         sites: "id,lat,lon,source\nx,48,9,1\na,48.0002,9.002,0\nb,48.003,9.0043,0\n".into(),
         existing: edited(plan.clone(), |_| {}),
         ..street(TARIFFS)
-    };
+    }
+    .all_roads();
     town.plan().assert_costs(0.0);
 
     let all = plan["features"].as_array().unwrap().iter().map(|own| &own["properties"]);
@@ -218,7 +226,7 @@ fn a_plan_that_is_marked_as_built_is_still_a_plan() {
     assert!(noted(with_rent, "status", built()).fault().contains("own_trench"));
 
     let mut town = noted(street(TARIFFS), "status", [json!("built"), json!("new")]);
-    assert!(town.fault().contains("`status` is `new`"));
+    assert!(town.fault().contains("`status`: `new` (0.30 km)"));
     town.hints.built = vec!["built".into()];
     town.plan().assert_costs(REST);
 }

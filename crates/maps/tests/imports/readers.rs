@@ -93,7 +93,7 @@ fn geopackage(columns: &str, rows: [&'static str; 2]) -> Town {
         let shape = geo::Geometry::Point([longitude, 48.0].into());
         shape.to_gpkg_wkb(CoordDimensions::xy(), Some(7), Vec::new()).unwrap()
     };
-    town(geopackage_of(columns, [9.0, 9.001].map(shape).into_iter().zip(rows)))
+    town(geopackage_of(columns, [9.0, 9.001].map(shape).into_iter().zip(rows))).whole()
 }
 
 /// Well-known binary, for a shape that is a list of others, or of positions.
@@ -323,7 +323,8 @@ fn an_exchange_is_not_taken_for_where_the_data_is_from() {
 
 fn fault_between_towns([towns, routes, existing]: [&str; 3]) -> String {
     let [towns, routes, existing] = [towns, routes, existing].map(|text| Some(dataset(text.as_bytes())));
-    let import = Import { towns, routes, existing: Vec::from_iter(existing), ..Import::default() };
+    let hints = Town::default().whole().hints;
+    let import = Import { towns, routes, hints, existing: Vec::from_iter(existing), ..Import::default() };
     import.run(&Budget::unlimited()).err().map(|error| error.to_string()).unwrap_or_default()
 }
 

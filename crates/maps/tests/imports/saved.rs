@@ -207,6 +207,7 @@ fn a_placemarks_attributes_are_read_wherever_they_stand() {
             + &placemark(&shape("LineString", &ROUND), "")));
         for roads in [zipped(&[("files/icon.png", b"?"), ("Doc.KML", &roads)]), roads] {
             Town { roads, tariffs: Some("class,price\na & b,9\ndrop,50\n*,1"), ..block() }
+                .all_roads()
                 .plan()
                 .assert_costs(300.0);
         }
@@ -228,7 +229,7 @@ fn one_kml_gives_each_purpose_its_own_shapes() {
     let file =
         kml(&[folder("North", &(direct.clone() + &points)), folder("South", &round), folder("Avoid", &area)]
             .concat());
-    let town = Town { roads: file.clone(), ..town(file.clone()) };
+    let town = Town { roads: file.clone(), ..town(file.clone()) }.all_roads();
     assert_eq!(column(&town, "site"), json!(["n0", "n1"]));
     town.plan().assert_costs(100.0);
     Town { avoid: Some(file.clone()), ..town.clone() }.plan().assert_costs(300.0);
@@ -246,7 +247,7 @@ fn one_kml_gives_each_purpose_its_own_shapes() {
         .plan()
         .assert_costs(0.0);
     for (existing, words) in [
-        (kml(&(folder("Built", &round) + &folder("Planned 2028", &direct))), "choose a folder"),
+        (kml(&(folder("Built", &round) + &folder("Planned 2028", &direct))), "`Planned 2028` (0.10 km)"),
         (link, "links to `layers/a.kml`"),
         (kml(&points), "no placemark has the right shape"),
         (kml(&direct).split_last_chunk::<17>().unwrap().0.into(), "cut short"),

@@ -129,11 +129,11 @@ fn only_cable_that_is_built_is_free() {
         plan.assert_costs(1000.0);
     }
     let statuses = [json!("operational"), json!("inactive"), json!("In service"), Value::Null];
-    for tags in statuses.map(|status| json!({"status": status, "state": "Texas", "construction": "aerial"})) {
+    for tags in statuses.map(|status| json!({"status": status})) {
         assert_cost(&with(&tags), 0.0, &tags);
         assert!(with(&tags).plan().found("unknown_status").is_empty(), "{tags}");
     }
-    assert!(with(&json!({"status": "B7"})).fault().contains("cable 1: it is not known"));
+    assert!(with(&json!({"status": "B7"})).fault().contains("`status`: `B7` (1.00 km)"));
     let tariffs = Some("class,status,price\nexisting,planned,0.25\n*,,1");
     Town { tariffs, ..with(&json!({"status": "planned"})) }.plan().assert_costs(250.0);
 }

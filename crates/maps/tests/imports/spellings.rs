@@ -42,7 +42,7 @@ fn a_longer_row_for_another_code_does_not_hold() {
 fn only_a_codes_spelling_changes_which_row_holds() {
     for sheet in ["lit,price\nyes,2\ntrue,9\n", "class,lanes,price\ntrack,2,2\n,2.0,9\n"] {
         let roads = layer([line(&DIRECT, json!({"class": "track", "lit": true, "lanes": "2.0"}))]);
-        Town { roads, ..priced(sheet.into()) }.plan().assert_costs(200.0);
+        Town { roads, ..priced(sheet.into()) }.whole().plan().assert_costs(200.0);
     }
 }
 
@@ -94,9 +94,9 @@ fn a_kml_attribute_goes_by_the_name_that_is_shown() {
         simple("s"),
         "<description><![CDATA[<table><tr><td>Revenue:</td><td>7</td></tr></table>]]></description>".into(),
     ] {
-        assert_eq!(column(&town(kml(&schema, &data)), "revenue"), json!([7]), "{data}");
+        assert_eq!(column(&town(kml(&schema, &data)).whole(), "revenue"), json!([7]), "{data}");
     }
-    assert_eq!(column(&town(kml(&schema, &simple("other"))), "revenue"), json!([null]));
+    assert_eq!(column(&town(kml(&schema, &simple("other"))).whole(), "revenue"), json!([null]));
 }
 
 #[test]
@@ -132,15 +132,32 @@ fn exchanges(town: &Town) -> usize {
 }
 
 #[test]
-fn an_unknown_mark_loses_no_exchange() {
+fn a_yes_marks_an_exchange_whatever_else_is_under_source() {
+    for yes in ["1", "1.0", "yes", "TRUE", "VERDADEIRO", "PRAWDA", "ИСТИНА"] {
+        for others in [["", ""], ["0", "0"], ["NA", "—"], ["Bing", "survey"], ["OLT", "x"]] {
+            assert_eq!(exchanges(&with_sources(&[&[yes][..], &others].concat())), 1, "{yes} {others:?}");
+        }
+    }
+}
+
+#[test]
+fn an_origin_marks_no_exchange_and_needs_no_flag() {
     for cells in [
-        &["checked", ""][..],
-        &["checked", "NA", "NA"],
-        &["kyllä", "ei", "ei"],
-        &["OLT-1", "OLT-2", "OLT-3", ""],
-        &["SIM", ""],
+        &["Vertrieb", "Begehung"][..],
         &["SIM", "OSM", "IBGE"],
+        &["SIM", "SIM"],
+        &["01", "02"],
+        &["Bing", "", ""],
+        &["https://data.example.co.uk", ""],
     ] {
+        assert_eq!(exchanges(&with_sources(cells)), 0, "{cells:?}");
+        assert!(with_sources(cells).said().contains("has no exchange"), "{cells:?}");
+    }
+}
+
+#[test]
+fn what_can_only_be_a_mark_or_may_be_a_code_is_refused() {
+    for cells in [&["x", ""][..], &["Exchange", "home"], &["OLT", "0"], &["2", "1"]] {
         let own = with_sources(cells);
         let fault = own.fault();
         assert!(
@@ -151,122 +168,6 @@ fn an_unknown_mark_loses_no_exchange() {
     }
     let named = Town { hints: hints(&["source=olt"]), ..town("lat,lon,olt\n48,9,a\n48,9,b\n48,9,c\n") };
     assert_refused(named, "expected 1 or 0");
-    assert_eq!(exchanges(&with_sources(&["1", "NA", "—"])), 1);
-    assert_eq!(exchanges(&Town { hints: hints(&["source=none"]), ..with_sources(&["1", "2"]) }), 0);
-}
-
-#[test]
-fn a_known_yes_loses_no_exchange() {
-    let of_osm = |mark| town(format!("osm_id,lat,lon,source\n7,48,9,{mark}\n8,48,9.001,\n"));
-    for yes in ["VERDADEIRO", "PRAWDA", "ИСТИНА"] {
-        assert_eq!([of_osm(yes), with_sources(&[yes, ""])].map(|own| exchanges(&own)), [1, 1], "{yes}");
-    }
-    for own in [of_osm("sim"), with_sources(&["talvez", "sim", "nao"])] {
-        assert_refused(own, "`sim` may mark an exchange");
-    }
-}
-
-fn of_osm(cells: &[&str]) -> Town {
-    let row = |(place, cell): (usize, &&str)| format!("{place},48,{:.5},{cell}\n", 9.0 + 7e-5 * place as f64);
-    town(format!("osm_id,lat,lon,source\n{}", String::from_iter(cells.iter().enumerate().map(row))))
-}
-
-#[test]
-fn a_mark_that_looks_like_an_origin_loses_no_exchange() {
-    let many = [&["keskus"][..], &["koti"; 20], &["kauppa"; 12]].concat();
-    for cells in [
-        &["OLT", ""][..],
-        &["keskus", ""],
-        &["POP", "home", "shop"],
-        &many,
-        &["OLT 2", "Bing", "survey", ""],
-        &["Main exchange north", "Bing", "Bing"],
-        &["Central office", "Bing", "Bing"],
-    ] {
-        for own in [of_osm(cells), with_sources(cells)] {
-            assert_refused(own, &format!("`{}` may mark an exchange", cells[0]));
-        }
-    }
-}
-
-#[test]
-fn a_mark_beside_one_origin_or_at_a_town_hall_loses_no_exchange() {
-    for cells in [
-        &["keskus", "manual", "manual"][..],
-        &["POP Mairie", "", ""],
-        &["Mairie", "", ""],
-        &["County hub", "home", "home"],
-    ] {
-        assert_refused(with_sources(cells), &format!("`{}` may mark an exchange", cells[0]));
-    }
-    for cells in [&["commune", "commune", ""][..], &["survey", "Bing", "Bing"]] {
-        assert_eq!(exchanges(&with_sources(cells)), 0, "{cells:?}");
-    }
-}
-
-#[test]
-fn an_unknown_mark_among_known_origins_loses_no_exchange() {
-    known::fails("a-mark-passes-for-an-origin", "there is no exchange", || {
-        let own = of_osm(&["keskus", "Bing", "Bing", ""]);
-        let is_refused = own.import(&gridwise_maps::Budget::unlimited()).is_err();
-        assert!(is_refused || exchanges(&own) == 1, "there is no exchange");
-    });
-}
-
-#[test]
-fn known_origins_need_no_flag() {
-    let many = [["Vertrieb"; 11], ["Begehung"; 11], ["Amt"; 11]].concat();
-    for cells in [
-        &["google", "microsoft"][..],
-        &["Bing", "", ""],
-        &["cadastre-dgi-fr", "Relevé"],
-        &["ArcGIS Hub", "Central Statistics Office"],
-        &["https://data.example.co.uk", ""],
-        &many,
-    ] {
-        assert_eq!(exchanges(&with_sources(cells)), 0, "{cells:?}");
-    }
-}
-
-fn of_two_kinds(heading: &str, kinds: [&str; 2]) -> Town {
-    Town {
-        existing: Some(layer(kinds.map(|own| line(&DIRECT, json!({"name": "7", heading: own}))))),
-        ..block()
-    }
-}
-
-#[test]
-fn where_cable_runs_and_whose_it_is_are_no_statuses() {
-    for (heading, kinds) in [
-        ("pose", ["aérien", "forage dirigé"]),
-        ("support", ["aérien", "souterrain"]),
-        ("tendido", ["aéreo", "subterráneo"]),
-        ("propriétaire", ["régie", "département"]),
-    ] {
-        of_two_kinds(heading, kinds).plan().assert_costs(0.0);
-    }
-    assert_refused(of_two_kinds("support", ["aérien", "à poser"]), "--built HEADING=VALUE");
-}
-
-#[test]
-fn two_origins_or_two_kinds_of_cable_need_no_flag() {
-    for own in [
-        with_sources(&["Vertrieb", "Begehung"]),
-        with_sources(&["SIM", "OSM", "IBGE"]),
-        of_two_kinds("asennus", ["ilmassa", "vedessä"]),
-    ] {
-        let is_read = own.import(&gridwise_maps::Budget::unlimited()).is_ok();
-        known::fails("two-plain-words-need-a-flag", "it is refused", || assert!(is_read, "it is refused"));
-    }
-}
-
-#[test]
-fn an_origin_marks_no_exchange() {
-    let mostly = [&["Bing"; 12][..], &[""; 3]].concat();
-    for cells in [&["SIM", "SIM"][..], &["01", "02"], &mostly] {
-        assert_eq!(exchanges(&with_sources(cells)), 0, "{cells:?}");
-    }
-    assert_eq!(exchanges(&town("osm_id,lat,lon,source\n7,48,9,Bing\n8,48,9.001,\n")), 0);
 }
 
 #[test]

@@ -3,7 +3,10 @@
 use crate::saved::{DIRECT, ROUND, block, folder, kml, placemark, shape};
 use crate::sheets::{assert_refused, town};
 use crate::town::{Town, layer, line, point};
+use gridwise_maps::Hints;
 use serde_json::{Value, json};
+
+pub const ASKED: &str = "it is not known which";
 
 /// The plan costs 0 if the first is built, and else 100.
 pub fn cables(all: &[Value]) -> Town {
@@ -22,7 +25,7 @@ pub fn road(own: Value) -> Town {
 
 #[test]
 fn a_status_is_found_however_its_heading_is_cut_or_joined() {
-    for heading in ["fibre_stat", "CableStatu", "status_1", "Status_Desc", "zustand", "state"] {
+    for heading in ["fibre_stat", "CableStatu", "status_1", "Status_Desc", "state"] {
         cables(&[json!({heading: "Planned 2027"})]).plan().assert_costs(100.0);
     }
     for own in [
@@ -32,20 +35,20 @@ fn a_status_is_found_however_its_heading_is_cut_or_joined() {
         json!({"name": "Planned route"}),
         json!({"description": "24 fibres\nstatus: planned"}),
     ] {
-        assert_refused(cables(&[own]), "may not be built");
+        assert_refused(cables(&[own]), ASKED);
     }
 }
 
 #[test]
 fn a_status_that_is_not_understood_is_refused() {
-    assert_refused(cables(&[json!({"built": "no"}), json!({"built": "partly"})]), "cable 2: it is not known");
+    assert_refused(cables(&[json!({"built": "no"}), json!({"built": "partly"})]), "`partly`");
     for status in [json!(1), json!("B7"), json!("not installed"), json!("Planned - not built"), json!("new")]
     {
         assert_refused(cables(&[json!({"status": status})]), "--built");
     }
     assert_refused(
         cables(&[json!({"stage": "tendered"}), json!({"stage": "built"})]),
-        "`tendered` (1), `built` (1)",
+        "`tendered` (0.10 km), `built` (0.10 km)",
     );
 }
 
@@ -53,22 +56,20 @@ fn a_status_that_is_not_understood_is_refused() {
 fn two_statuses_that_disagree_are_refused() {
     assert_refused(
         cables(&[json!({"status": "operational", "maintenance_status": "planned"})]),
-        "--column status=",
+        "`maintenance_status`: `planned` (0.10 km, left out)",
     );
 }
 
 #[test]
-fn what_is_no_status_takes_no_cable_away() {
+fn our_own_columns_and_measurements_need_no_question() {
     for own in [
-        json!({"state": "Texas", "location": "building", "source": "plan", "installed": 2019}),
-        json!({"status": "Leased"}),
-        json!({"estate": "Future Park", "station": "Building"}),
+        json!({"owner": "Telefónica", "source": "plan", "installed": 2019, "length_m": 100, "länge": 99.5}),
+        json!({"status": "Leased", "cable_id": "C-17", "OBJECTID": 1, "class": "duct"}),
         json!({"comment": "an upgrade is planned", "name": "Building 7 to Design Centre"}),
-        json!({"status": "live", "owner_status": "third party", "status_date": "2020-01-01", "upgrade": "planned"}),
+        json!({"status": "live", "status_date": "2020-01-01"}),
     ] {
         cables(&[own]).plan().assert_costs(0.0);
     }
-    assert!(cables(&[json!({"vaihe": "suunniteltu"})]).said().contains("`vaihe` (`suunniteltu`)"));
     assert_eq!(cables(&[json!({}), json!({"status": "live"})]).plan().found("unknown_status"), ["cable 1"]);
 }
 
@@ -83,17 +84,14 @@ fn a_blank_beside_ones_is_no_yes() {
 fn a_folder_of_lines_that_may_not_be_there_is_asked_about() {
     let [direct, round] = [&DIRECT[..], &ROUND].map(|own| placemark(&shape("LineString", own), ""));
     let with = |body: &str| Town { existing: Some(kml(body)), ..block() };
-    assert_refused(with(&format!("<Folder>{direct}<name>Planned</name></Folder>")), "lies in `Planned`");
+    assert_refused(with(&format!("<Folder>{direct}<name>Planned</name></Folder>")), "`folder`: `Planned`");
     for name in ["Planned", "Under construction", "Abandoned ducts", "Design"] {
-        assert_refused(with(&folder("Built and planned", &folder(name, &direct))), "choose a folder");
+        assert_refused(with(&folder("Built and planned", &folder(name, &direct))), name);
     }
-    for body in [folder("Built and planned", &folder("Built", &direct)), folder("Network plan", &direct)] {
+    for body in [folder("Network", &folder("Built", &direct)), folder("Network plan", &direct)] {
         with(&body).plan().assert_costs(0.0);
     }
-    assert_refused(
-        Town { roads: kml(&(folder("Proposed", &direct) + &round)), ..block() },
-        "may not be there",
-    );
+    assert_refused(Town { roads: kml(&(folder("Proposed", &direct) + &round)), ..block() }, "`Proposed`");
     Town { roads: kml(&folder("Proposed", &direct)), ..block() }.plan().assert_costs(100.0);
 }
 
@@ -102,16 +100,15 @@ fn a_roads_status_is_heeded_or_named() {
     for heading in ["road_status", "lifecycle_"] {
         road(json!({heading: "proposed"})).plan().assert_costs(300.0);
     }
-    assert_refused(road(json!({"status_1": "proposed"})), "may not be there");
-    assert_refused(road(json!({"status": "Proposed road"})), "may not be there");
-    let resurfaced = road(json!({"resurfacing": "planned"}));
-    resurfaced.plan().assert_costs(100.0);
-    assert!(resurfaced.said().contains("`resurfacing=planned`"));
+    assert_refused(road(json!({"status_1": "proposed"})), "`proposed`");
+    assert_refused(road(json!({"status": "Proposed road"})), "`Proposed road`");
+    road(json!({"resurfacing": "planned"})).all_roads().plan().assert_costs(100.0);
 }
 
 #[test]
 fn a_layer_with_a_plans_headings_is_no_plan() {
     cables(&[json!({"kind": "cable", "metres": 100, "cost": 5, "status": "planned"})])
+        .whole()
         .plan()
         .assert_costs(100.0);
 }
@@ -146,9 +143,13 @@ fn a_built_drop_is_one_in_any_case() {
 
 #[test]
 fn a_retirement_that_may_be_to_come_is_not_taken_for_past() {
+    let cables = |all: &[Value]| Town {
+        hints: Hints { as_of: "2030-01-01".parse().ok(), ..Hints::default() },
+        ..cables(all)
+    };
     let later = ["2045-06-30", "31.12.2099", "4712-12-31", "06/30/45", "20450630", "2382393600000", "2045"];
     for date in later {
-        assert_refused(cables(&[json!({"retire_date": date})]), "may be still to come");
+        cables(&[json!({"retire_date": date})]).plan().assert_costs(0.0);
         cables(&[json!({"retire_date": date, "status": "operational"})]).plan().assert_costs(0.0);
         cables(&[json!({"retire_date": date, "status": "planned"})]).plan().assert_costs(100.0);
     }
@@ -175,7 +176,7 @@ fn a_date_of_removal_says_that_cable_is_gone() {
             cables(&[json!({heading: none}), json!({heading: 2021})]).plan().assert_costs(0.0);
         }
     }
-    for heading in ["planned", "installed", "removed_by", "date_built"] {
+    for heading in ["installed", "removed_by", "date_built"] {
         cables(&[json!({heading: "2021-04-01"})]).plan().assert_costs(0.0);
     }
 }

@@ -127,19 +127,21 @@ fn a_bad_road_is_reported_and_fails_nothing_else() {
 }
 
 #[test]
-fn a_tariff_that_a_row_above_hides_is_warned_of_and_the_example_has_none() {
+fn a_tariff_that_a_row_above_hides_is_asked_about_and_the_example_has_none() {
     let town = |tariffs| Town {
         tariffs: Some(tariffs),
-        ..crossing(false, json!({"class": "track", "bridge": "yes"}))
+        ..crossing(false, json!({"class": "track", "bridge": "yes", "setting": "town"}))
     };
-    let warnings = |tariffs| town(tariffs).import(&Budget::unlimited()).unwrap().warnings;
+    let warnings = |tariffs| town(tariffs).whole().import(&Budget::unlimited()).unwrap().warnings;
     let hidden = "class,bridge,price\ntrack,,2\n*,yes,9\n*,,1";
     assert!(
         warnings(hidden)[0].contains("row 3 (`bridge=yes`) never applies to a road that also fits row 2")
     );
-    assert_eq!(town(hidden).plan().found("hidden_tariff").len(), 1);
+    assert!(town(hidden).fault().contains("row 3 (`bridge=yes`) never applies"));
+    assert_eq!(town(hidden).whole().plan().found("hidden_tariff").len(), 1);
     assert_eq!(warnings("class,price\ntrack,2\nTrack,3").len(), 1);
     assert!(warnings("class,bridge,price\ntrack,,2\n*,yes,9\ntrack,yes,9").is_empty());
+    assert!(warnings("class,setting,bridge,price\n*,town,yes,9\ntrack,town,,2\n*,,,1").is_empty());
     let example = include_str!("../../../../examples/tariffs.csv");
     assert!(warnings(example).is_empty());
     town(example).plan().assert_costs(600.0 * 55.0 + 500.0 * 25.0 + 800.0 * 250.0);

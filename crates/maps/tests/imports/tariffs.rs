@@ -29,16 +29,19 @@ fn a_row_prices_what_it_names() {
         (json!({"surface_ty": "sett"}), "class,surface_type,price\n*,sett,5\ndrop,,0\n*,,7", 500.0),
         (json!({"kind": "lane"}), "kind,price\nlane,0\ndrop,5\n*,9", 100.0),
     ] {
-        assert!((street(tags, tariffs).plan().cost - cost).abs() < 0.2, "{tariffs}");
+        assert!((street(tags, tariffs).whole().plan().cost - cost).abs() < 0.2, "{tariffs}");
     }
 }
 
 #[test]
 fn a_row_that_prices_nothing_is_reported_and_a_sheet_that_cannot_be_meant_is_refused() {
     let town = |tariffs| street(json!({"class": "main"}), tariffs);
-    assert_eq!(town("class,price\nmian,5\n*,1").plan().found("unused_tariff").len(), 1);
-    let warnings =
-        town("class,Bemerkung,price\nmain,neu,5\nmain,,1").import(&Budget::unlimited()).unwrap().warnings;
+    assert_eq!(town("class,price\nmian,5\n*,1").whole().plan().found("unused_tariff").len(), 1);
+    let warnings = town("class,Bemerkung,price\nmain,neu,5\nmain,,1")
+        .whole()
+        .import(&Budget::unlimited())
+        .unwrap()
+        .warnings;
     assert!(warnings[0].contains("No road has the attribute `bemerkung`"));
     assert!(town("class,price,price_2025\nmain,5,6\n*,1,2").fault().contains("`price_2025`"));
     assert!(town("class,price,cost\nmain,5,6").fault().contains("a second price"));
@@ -47,8 +50,9 @@ fn a_row_that_prices_nothing_is_reported_and_a_sheet_that_cannot_be_meant_is_ref
 #[test]
 fn existing_cable_is_priced_by_the_rows_that_name_it() {
     let existing = Some(layer([line(&[[0.0, 0.0], [100.0, 0.0]], json!({"owner": "them"}))]));
-    let cost =
-        |tariffs| Town { existing: existing.clone(), ..street(json!({}), tariffs) }.plan().cost.round();
+    let cost = |tariffs| {
+        Town { existing: existing.clone(), ..street(json!({}), tariffs) }.whole().plan().cost.round()
+    };
     assert_eq!(cost("class,owner,price\nexisting,them,2\ndrop,,0\n*,,9"), 200.0);
     assert_eq!(cost("class,duct,price\n*,existing,2\ndrop,,0\n*,,9"), 0.0);
 }
@@ -160,17 +164,22 @@ fn no_row_is_turned_off_by_what_may_be_a_remark() {
     let town = |tariffs| street(json!({"class": "main"}), tariffs);
     for tariffs in [
         "class,Bemerkung,price\nmain,neu,5\n*,,1",
-        "class,price,why\ndrop,5,by hand\nmain,1,",
+        "class,price,why\ndrop,5,by hand\nmain,1,\nside,9,",
         "class,price,why\n*,5,all others\nside,1,\nmain,1,",
         "class,price,why\nmain,never,listed\n*,1,",
     ] {
-        assert!(town(tariffs).fault().contains("row 2: no road has the attribute"), "{tariffs}");
+        assert!(town(tariffs).fault().contains("A column of remarks is called `comment`"), "{tariffs}");
     }
     for tariffs in [
         "class,zone,price\nmain,old town,5\nmain,,1\n*,,1",
         "class,zone,price\n*,old town,5\n*,,1",
-        "class,zone,price\nside,old town,5\n*,,1",
         "class,protected,price\n*,yes,never\nmain,,1\ndrop,,1",
+    ] {
+        assert!(town(tariffs).fault().contains("--as-written"), "{tariffs}");
+        town(tariffs).whole().plan().assert_costs(120.0);
+    }
+    for tariffs in [
+        "class,zone,price\nside,old town,5\nmain,,1\n*,,1",
         "class,surface,price\nmain,sett,5\n*,,1",
         "class,owner,price\nexisting,them,5\n*,,1",
         "kind,price\nexisting,5\ndrop,1\n*,1",
@@ -218,10 +227,10 @@ fn a_road_that_lists_several_values_costs_what_the_dearest_does() {
         (json!({"class": "lane;path"}), 300.0),
         (json!({"class": "lane", "surface": "asphalt; sett"}), 700.0),
     ] {
-        street(tags, tariffs).plan().assert_costs(cost);
+        street(tags, tariffs).whole().plan().assert_costs(cost);
     }
     assert!(street(json!({"highway": ["lane", "fast"]}), tariffs).fault().contains("forbid"));
-    let old = street(json!({"highway": "path;track"}), tariffs).plan();
+    let old = street(json!({"highway": "path;track"}), tariffs).whole().plan();
     old.what_if(json!({"tariff": ["track=4"]})).assert_costs(400.0);
     old.what_if(json!({"tariff": ["track=0.5"]})).assert_costs(100.0);
 }

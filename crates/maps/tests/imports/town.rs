@@ -88,6 +88,18 @@ impl Town {
         import.run(budget).map_err(|error| error.to_string())
     }
 
+    /// With each question answered by `all`.
+    pub fn whole(self) -> Self {
+        let all = || vec!["all".into()];
+        let hints = Hints { built: all(), serve: all(), as_written: all(), ..self.hints };
+        Self { hints, ..self }.all_roads()
+    }
+
+    /// With only that about its roads answered so.
+    pub fn all_roads(self) -> Self {
+        Self { hints: Hints { dig: vec!["all".into()], ..self.hints }, ..self }
+    }
+
     pub fn fault(&self) -> String {
         self.import(&Budget::unlimited()).err().expect("it was imported")
     }

@@ -230,13 +230,16 @@ fn what_the_last_release_wrote_opens_whole_and_its_instance_gets_rates_and_share
 
 #[test]
 fn a_second_phase_of_0_3_is_refused_unless_the_first_is_given_too() {
-    let town = |east: &[f64], plans: [Option<&Vec<u8>>; 2]| Town {
-        roads: crate::town::lines(&[&[[0.0, 0.0], [900.0, 0.0]]]),
-        sites: crate::town::sites(&Vec::from_iter(east.iter().map(|&east| [east, 0.0]))),
-        tariffs: Some("class,price\nexisting,0.5\n*,1"),
-        existing: plans[0].cloned(),
-        more_existing: plans[1].cloned(),
-        ..Town::default()
+    let town = |east: &[f64], plans: [Option<&Vec<u8>>; 2]| {
+        Town {
+            roads: crate::town::lines(&[&[[0.0, 0.0], [900.0, 0.0]]]),
+            sites: crate::town::sites(&Vec::from_iter(east.iter().map(|&east| [east, 0.0]))),
+            tariffs: Some("class,price\nexisting,0.5\n*,1"),
+            existing: plans[0].cloned(),
+            more_existing: plans[1].cloned(),
+            ..Town::default()
+        }
+        .whole()
     };
     let first = town(&[0.0, 300.0], [None, None]).plan().geojson;
     let second = town(&[0.0, 600.0], [Some(&first), None]).plan().geojson;

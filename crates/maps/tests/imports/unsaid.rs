@@ -126,6 +126,7 @@ proptest! {
             Err(fault) => (None, fault),
         };
         // Only another heading is a reason for another plan.
-        prop_assert!(cost == Some(right) || (of_heading > 2 && said.contains(&format!("`{heading}`"))), "{cost:?} for {right}: {said}");
+        let is_asked = said.contains(&format!("  `{}`: ", more.0));
+        prop_assert!(cost == Some(right) || is_asked || (of_heading > 2 && said.contains(&format!("`{heading}`"))), "{cost:?} for {right}: {said}");
     }
 }

@@ -70,9 +70,12 @@ fn unavailable(why: impl ToString) -> api::Error {
 }
 
 fn end(mut verdict: Verdict) -> ! {
-    if let Err(api::Error { message, .. }) = &mut verdict {
+    if let Err(api::Error { message, questions, .. }) = &mut verdict {
         // It may quote its input, and JSON takes up to six bytes for one.
         message.truncate(message.floor_char_boundary(MOST_VERDICT_BYTES / 8));
+        if serde_json::to_vec(questions).is_ok_and(|json| json.len() > MOST_VERDICT_BYTES / 5) {
+            questions.clear();
+        }
     }
     let _ = write!(io::stderr(), "\n{}", serde_json::to_string(&verdict).unwrap_or_default());
     std::process::exit(0)

@@ -9,7 +9,7 @@ use axum::body::Body;
 use axum::response::Response;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use maps::gis::{Dataset, Source};
-use maps::{Budget, Hints, Import, Imported, Renames, Rules};
+use maps::{Budget, Hints, Import, Imported, Refusal, Renames, Rules};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -43,9 +43,20 @@ pub struct ImportRequest {
     crs: Option<String>,
     /// `point` or `comma`, in the same way.
     decimal_mark: Option<String>,
-    /// The statuses that mean that existing cable is built.
+    /// Which existing cable is built. This and the next three answer an error's `questions`.
     #[serde(default)]
     built: Vec<String>,
+    /// Which lines are roads.
+    #[serde(default)]
+    dig: Vec<String>,
+    /// Which sites are to be served.
+    #[serde(default)]
+    serve: Vec<String>,
+    /// Which rows of tariffs mean what they say.
+    #[serde(default)]
+    as_written: Vec<String>,
+    /// The day that dates in the files are held against, such as `2030-01-31`. Without it, today.
+    as_of: Option<String>,
     /// What the files call each, such as `{"premises": "flats"}`.
     #[serde(default)]
     columns: BTreeMap<String, String>,
@@ -152,11 +163,22 @@ impl ImportRequest {
             .map(str::parse)
             .transpose()
             .map_err(|error: String| bad_input(error).0)?;
+        let as_of =
+            self.as_of.as_deref().map(str::parse).transpose().map_err(|error: String| bad_input(error).0)?;
         let usual = Rules::default();
         let import = Import {
             name: &self.name,
             attribution: self.attribution.as_deref(),
-            hints: Hints { crs, decimal_mark, columns, built: self.built.clone() },
+            hints: Hints {
+                crs,
+                decimal_mark,
+                columns,
+                built: self.built.clone(),
+                dig: self.dig.clone(),
+                serve: self.serve.clone(),
+                as_written: self.as_written.clone(),
+                as_of,
+            },
             existing: self.existing.iter().map(File::dataset).collect(),
             avoid: self.avoid.as_ref().map(File::dataset),
             roads: self.roads.as_ref().map(File::dataset),
@@ -176,7 +198,9 @@ impl ImportRequest {
             junctions: self.junctions,
             price_per_km: self.price_per_km,
         };
-        import.run(budget).map_err(|error| bad_input(error).0)
+        import
+            .run(budget)
+            .map_err(|Refusal { message, questions }| api::Error { questions, ..bad_input(message).0 })
     }
 }
 

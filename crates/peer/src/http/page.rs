@@ -35,6 +35,7 @@ const FILES: &[(&str, &[u8])] = files![
     "mercator.js",
     "outliers.js",
     "peers.js",
+    "questions.js",
     "reading.js",
     "sites.js",
     "style.css",

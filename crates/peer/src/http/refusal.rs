@@ -32,7 +32,7 @@ impl From<Reply> for Refusal {
                     Obstacle::NoQuorum => api::Reason::NoQuorum,
                     Obstacle::AwaitingSecondSite => api::Reason::AwaitingSecondSite,
                 };
-                api::Error { kind: ErrorKind::Unavailable, message, reason: Some(reason) }
+                api::Error { reason: Some(reason), ..ErrorKind::Unavailable.because(message) }
             }
             Reply::PartialList { lost, .. } => ErrorKind::Unavailable.because(format!(
                 "the records of {} jobs are lost, among them {}. `?with_lost=true` lists the others, and names those apart. \

@@ -160,6 +160,11 @@ impl Fields {
         self.0.unparsed()
     }
 
+    /// The same, with each value as text.
+    pub(crate) fn texts(&self) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
+        self.0.unparsed().map(|(name, json)| (name, unquoted(json)))
+    }
+
     /// The first of these that is filled in, whatever the case of its name.
     pub fn text(&self, names: &[&str]) -> Option<String> {
         let named = |wanted: &&str| {

@@ -25,3 +25,9 @@ pub fn wind(ring: &mut [Position], is_outline: bool) {
         ring.reverse();
     }
 }
+
+impl Geometry {
+    pub(crate) fn metres(&self) -> f64 {
+        self.parts.iter().map(|part| crate::earth::length(part)).sum()
+    }
+}

@@ -14,14 +14,15 @@ use super::system::Stated;
 use super::{folders, geojson, geopackage, kml, shapefile, wkt};
 use crate::error::{all_or_faults, quote_all};
 
+use crate::hashing::HashSet;
 use crate::read::given::Given;
 use crate::read::ledger::{Account, Ledger, Left};
 use crate::read::sheet::columns::Form;
 use crate::read::sheet::renames::{NO_RENAMES, Renames};
 use crate::read::sheet::{Expected, Sheet};
-use crate::{Budget, ImportError};
+use crate::{Budget, ImportError, earth};
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -220,9 +221,25 @@ fn strays(features: &mut Vec<Feature>, purpose: Purpose, unit: &str) -> BTreeMap
         Purpose::Sites => "expected a point or an area, found a line",
         _ => "expected a line, found a point or an area",
     };
+    // osmium writes each closed way twice, as a line and as an area, and beside them all the other lines of its map.
+    let areas = features.iter().filter(|own| own.shape() == Some(Shape::Area));
+    let has_lines = purpose == Purpose::Sites && features.iter().any(|own| own.shape() == Some(Shape::Line));
+    let corners =
+        areas.filter(|_| has_lines).flat_map(|own| own.geometry.iter().flatten()).flat_map(|own| &own.parts);
+    let ring = |part: &Vec<_>| BTreeSet::from_iter(part.iter().copied().map(earth::key));
+    let rings = HashSet::from_iter(corners.map(ring));
+    let is_twin = |own: &Feature| {
+        let mut parts = own.geometry.iter().flatten().flat_map(|own| &own.parts);
+        parts.all(|part| part.first() == part.last() && rings.contains(&ring(part)))
+    };
+    let has_twins = has_lines && features.iter().any(|own| own.shape() == Some(Shape::Line) && is_twin(own));
+    let left = |own: &Feature| match has_twins {
+        true => Left::Among("lines".into()),
+        false => Left::Fault(format!("{unit} {}: {fault}", own.number)),
+    };
     let others = features.extract_if(.., |own| own.shape().is_some_and(|shape| !purpose.takes(shape)));
-    let strays = others.filter(|own| !purpose.passes_over(&own.attributes));
-    strays.map(|own| (own.number, Left::Fault(format!("{unit} {}: {fault}", own.number)))).collect()
+    let strays = others.filter(|own| !(purpose.passes_over(&own.attributes) || (has_twins && is_twin(own))));
+    strays.map(|own| (own.number, left(&own))).collect()
 }
 
 /// What a plan's file says of its answer under these names.

@@ -17,8 +17,10 @@ pub use numbers::Numbers;
 pub use rivals::Rival;
 pub use rows::{Cell, Row, Table};
 
+use super::dates::Day;
 use super::gis::{self, Crs, Dataset, Format, Purpose, Reader};
 use super::given::Given;
+use super::schema::Schema;
 use super::sheet::columns::{Column, Form, ID, LATITUDE, LONGITUDE, X, Y};
 use super::sheet::{Expected, Sheet, without_zero};
 use super::word::is_null;
@@ -32,8 +34,15 @@ pub struct Hints {
     /// For numbers such as `1,200`, in a column that does not show what it means.
     pub decimal_mark: Option<Given<DecimalMark>>,
     pub columns: Renames,
-    /// Statuses, folders and names of lines that are there to be used.
+    /// Which cable is built, which lines are roads, and which sites are to be served. Each is `HEADING=VALUE`,
+    /// `HEADING!=VALUE` or `all`, or a status of cable.
     pub built: Vec<String>,
+    pub dig: Vec<String>,
+    pub serve: Vec<String>,
+    /// The rows of tariffs that mean what they say, or `all`.
+    pub as_written: Vec<String>,
+    /// What dates in the files are held against. Without it, today.
+    pub as_of: Option<Day>,
 }
 
 impl<'a> Table<'a> {
@@ -57,12 +66,14 @@ impl<'a> Table<'a> {
         let sheet = Sheet::read(account, bytes, dataset.layer, expected, budget)?;
         table.heading_row = Some(sheet.heading_row);
         table.usual_mark = sheet.has_commas.then_some(DecimalMark::Point);
-        // Sites go by their coordinates, unless their shapes are named.
+        // Sites go by their coordinates, unless their shapes are named, or are known to be their outlines.
         let is_there = |name: &str| sheet.headings.iter().any(|own| own == name);
         let has = |axis: &Column| hints.columns.all(axis[0]).chain(axis.iter().copied()).any(is_there);
+        let headings = Vec::from_iter(sheet.headings.iter().map(String::as_str));
         let has_places = purpose == Purpose::Sites
             && [[LATITUDE, LONGITUDE], [X, Y]].iter().any(|pair| pair.iter().all(has))
-            && !hints.columns.all("shape").any(is_there);
+            && !hints.columns.all("shape").any(is_there)
+            && !Schema::of(purpose, &headings, |_, _| false).is_some_and(|own| own.goes_by_shape);
         match if has_places { None } else { reader.sheet(dataset, &sheet, purpose)? } {
             Some(contents) => features::fill(contents.features, false, expected, budget, &mut table)?,
             None => {

@@ -105,8 +105,16 @@ impl<'a> Table<'a> {
         !self.places_of(column).is_empty()
     }
 
+    pub fn is_sheet(&self) -> bool {
+        self.heading_row.is_some()
+    }
+
+    pub fn all_headings(&self) -> impl Iterator<Item = &str> {
+        self.headings.iter().chain(&self.other_headings).map(String::as_str)
+    }
+
     pub fn has_heading(&self, name: &str) -> bool {
-        self.headings.iter().chain(&self.other_headings).any(|own| own == name)
+        self.all_headings().any(|own| own == name)
     }
 
     /// What the file calls it.

@@ -27,7 +27,7 @@ const KINDS: &[&str] = &[
     "viaduct",
 ];
 /// Any other number is a layer's name, such as a year.
-const LEVELS: std::ops::RangeInclusive<i8> = -9..=9;
+pub const LEVELS: std::ops::RangeInclusive<i8> = -9..=9;
 const NOTHING: &[&str] = &["building_passage", "passage"];
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -5,16 +5,15 @@ pub mod level;
 mod overture;
 mod packed;
 pub mod progress;
-pub mod road_status;
 pub mod status;
-mod status_column;
-mod status_words;
 mod words;
 
 pub use words::{CLASS, HIGHWAY};
 
 use super::gis::{Attributes, Feature, Fields, Geometry, RAILS, WATERS, is_barrier, is_of_plan};
+use super::kinds::is_about_works;
 use super::ledger::Account;
+use super::schema::OURS;
 use super::sheet::renames::Renames;
 use super::table::yes_or_no;
 use super::word::{bare, is_bare};
@@ -27,27 +26,6 @@ const OTHER_KEYS: &[&str] = &[WATERWAY, RAILWAY, "power", "aerialway", "aeroway"
 /// These do so only among lines that have a `highway`. Another layer may mean anything by them.
 const OTHER_OSM_KEYS: &[&str] =
     &["barrier", "man_made", "natural", "boundary", "landuse", "leisure", "building", "route", "piste:type"];
-/// Classes that are no road's, besides those of rivers and railways.
-const OTHER_CLASSES: &[&str] = &[
-    "aerialway",
-    "cablecar",
-    "centroidconnector",
-    "chairlift",
-    "coastline",
-    "ditch",
-    "draglift",
-    "drain",
-    "ferry",
-    "ferryroute",
-    "gondola",
-    "miniaturerailway",
-    "minorline",
-    "monorail",
-    "otherlift",
-    "pipeline",
-    "powerline",
-    "rack",
-];
 const OSM_IDS: &[&str] = &["osm_id", "osmid", "@id", "connectors"];
 /// For each further line that a feature is cut into, besides its attributes.
 const BYTES_PER_PART: usize = 2000;
@@ -91,8 +69,7 @@ pub fn has_highways(features: &[Feature]) -> bool {
 pub fn is_read(name: &str) -> bool {
     let lists =
         [CLASS, OTHER_KEYS, packed::COLUMNS, &[level::BRIDGE, level::TUNNEL, "layer", "kind", "subtype"]];
-    lists.iter().any(|list| list.contains(&name))
-        || status_words::Heading::of(name) != status_words::Heading::Other
+    lists.iter().any(|list| list.contains(&name)) || is_about_works(name)
 }
 
 /// Gives each line the class that stands in the column that the user named.
@@ -191,9 +168,10 @@ impl Tagged {
         let highway = said(&self.fields, &[HIGHWAY]);
         let by_class = |class: String| {
             let word = bare(&class);
-            let mut others =
-                [RAILS, WATERS, OTHER_CLASSES, &[RAILWAY, WATERWAY, "railroad"]].into_iter().flatten();
-            match highway.is_none() && others.any(|other| is_bare(other, &word)) {
+            let mut others = [RAILS, WATERS, &[RAILWAY, WATERWAY, "railroad"]].into_iter().flatten();
+            match highway.is_none()
+                && (others.any(|other| is_bare(other, &word)) || OURS.classes.is_other(&word))
+            {
                 true => Meaning::Other(CLASS[0], class),
                 false => Meaning::Road(class),
             }

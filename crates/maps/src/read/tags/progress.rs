@@ -1,26 +1,17 @@
 //! What a planner has noted of the works, on a plan's cables. Each lists the columns that it has from its road, so all others are notes.
 
-use super::status_words::Heading;
 use super::words::{CLASS, HIGHWAY};
 use crate::read::gis::{Fields, OF_ROAD, ROAD_PREFIX, is_a_plans_column, is_of_plan, is_same_word};
+use crate::read::kinds::is_about_works;
 use crate::read::sheet::renames::STATUS;
 use crate::read::table::Hints;
 use crate::read::word::{bare, is_blank};
 use std::ops::RangeInclusive;
 
 pub(super) const NEW: &str = "new";
-/// Stands for a `status` that was rubbed out.
-pub(super) const EMPTIED: &str = "(empty)";
 /// Ours between towns or in some formats, or a GIS's.
 const NO_NOTES: &str =
     "km from_name to_name premises_b own_trench crosses change other_attributes id fid name layer path";
-/// Under these, a date says that the works are done.
-const DONE: &str = "built asbuilt build installed install completed complete completion constructed gebaut";
-const BESIDE_DATES: [&str; 4] = ["date", "on", "at", "year"];
-const MONTHS: &str = "january february march april may june july august september october november december";
-const OF_DATES: &str = "t z utc gmt am pm st nd rd th";
-/// Databases write 0 or 1899 for no date.
-const YEARS: RangeInclusive<u32> = 1901..=2099;
 /// Of a heading that a Shapefile has cut, which it never does within a letter.
 const CUT_BYTES: RangeInclusive<usize> = 9..=10;
 
@@ -38,12 +29,12 @@ pub fn was_there(fields: &Fields) -> bool {
 /// Whether a planner may want this heading for a note. A plan leaves it free, so that no note is written over its road's.
 pub fn is_for_notes(name: &str) -> bool {
     let name = name.trim().to_lowercase();
-    !name.starts_with(ROAD_PREFIX) && matches!(heading(&name), Heading::Status | Heading::Flag { .. })
+    !name.starts_with(ROAD_PREFIX) && is_about_works(&name)
 }
 
 /// Whether nothing in this heading suggests a status.
 pub fn is_plain(name: &str) -> bool {
-    heading(name) == Heading::Other
+    !is_about_works(name)
 }
 
 /// The value of [`OF_ROAD`]. It ends in `class`, unless it has been cut short.
@@ -83,53 +74,17 @@ pub fn others<'a>(fields: &'a Fields, hints: &'a Hints) -> impl Iterator<Item = 
 
 pub(super) fn notes(fields: &Fields, hints: &Hints) -> Fields {
     let of_road = listed(fields).unwrap_or_default();
-    let status = Fields::default().with(STATUS, fields.text(&[STATUS]).filter(|own| own != NEW));
     // One that is there under its own name has not been cut to another.
     let is_roads = |name: &str, own: &String| match fields.get(own) {
         Some(_) => is_same_word(name, own.trim()),
         None => is_heading_of(name, own),
     };
     let own = others(fields, hints).filter(|(name, _)| !of_road.iter().any(|own| is_roads(name, own)));
-    own.fold(status, |all, (name, text)| {
-        let is_done = may_have_dates(&name) && is_a_date(&text);
-        all.with(&name, if is_done { "yes" } else { &text })
-    })
-}
-
-/// Of a note.
-pub(super) fn heading(name: &str) -> Heading {
-    match may_have_dates(name) {
-        true => Heading::Flag { means_built: true, is_prefix: false },
-        false => Heading::of(name),
-    }
-}
-
-fn may_have_dates(name: &str) -> bool {
-    let words = name.split(|letter: char| !letter.is_alphanumeric());
-    let rest: String = words.filter(|word| !BESIDE_DATES.contains(word)).collect();
-    DONE.split(' ').any(|own| own == rest)
-}
-
-/// And nothing else: `planned 2027` is none, nor is `33.33`.
-fn is_a_date(text: &str) -> bool {
-    let parts = |is_it: fn(char) -> bool| text.split(move |own| !is_it(own)).filter(|own| !own.is_empty());
-    let is_month = |word: &str| word.len() >= 3 && MONTHS.split(' ').any(|own| own.starts_with(word));
-    let words = Vec::from_iter(parts(char::is_alphabetic).map(str::to_lowercase));
-    let (months, others): (Vec<_>, Vec<_>) = words.iter().partition(|word| is_month(word));
-    let numbers = Vec::from_iter(parts(|own| own.is_ascii_digit()));
-    let is_year = |own: &str| own.parse().is_ok_and(|year| YEARS.contains(&year));
-    let is_day = match numbers.iter().find(|own| own.len() >= 4) {
-        // As in 20260301.
-        Some(long) => is_year(&long[..4]),
-        None => {
-            numbers.len() + months.len() >= 3 && numbers.iter().any(|own| !own.trim_matches('0').is_empty())
-        }
-    };
-    is_day && others.iter().all(|word| OF_DATES.split(' ').any(|own| own == *word))
+    own.fold(Fields::default(), |all, (name, text)| all.with(&name, text))
 }
 
 /// Each attribute that is filled in, with its name in lower case.
-pub(super) fn sayings(fields: &Fields) -> impl Iterator<Item = (String, String)> {
+fn sayings(fields: &Fields) -> impl Iterator<Item = (String, String)> {
     let all = fields
         .iter()
         .map(|(name, value)| (name.trim().to_lowercase(), Fields::plain(value).trim().to_owned()));

@@ -2,10 +2,8 @@
 
 use crate::read::gis::Fields;
 use crate::read::word::is_blank;
+pub use crate::read::word::{CLASS, HIGHWAY};
 
-/// These stand for a road's class, whatever its own file calls that.
-pub const CLASS: &[&str] = &["class", HIGHWAY, "fclass", "link_type", "road_class", "road_type", "type"];
-pub const HIGHWAY: &str = "highway";
 pub const RAILWAY: &str = "railway";
 pub const WATERWAY: &str = "waterway";
 pub const UNCLASSED: &str = "road";

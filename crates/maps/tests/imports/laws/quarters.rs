@@ -67,7 +67,8 @@ fn a_duct_pays_this_quarters_rent_by_any_of_its_attributes() {
             |from, owner| line(&[[from, 0.0], [from + 500.0, 0.0]], json!({"owner": owner, "kind": owner}));
         Some(layer([part(0.0, "city"), part(500.0, east)]))
     };
-    let town = |tariffs| Town { existing: duct("telco"), ..street(tariffs, [site("a", [1000.0, 0.0])]) };
+    let town =
+        |tariffs| Town { existing: duct("telco"), ..street(tariffs, [site("a", [1000.0, 0.0])]) }.whole();
     for tariffs in ["class,owner,price\nexisting,telco,2\n*,,10", "class,kind,price\nexisting,telco,2\n*,,10"]
     {
         for first in [town(tariffs).plan(), town("class,price\n*,10").plan()] {

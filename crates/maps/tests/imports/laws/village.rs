@@ -57,7 +57,8 @@ pub fn village(seed: u64) -> Town {
         existing: Some(layer(ducts)),
         rules: Rules { reach, transit: dice.random_bool(0.2), ..Rules::default() },
         ..Town::default()
-    };
+    }
+    .whole();
     let earlier = || Town { sites: layer(sites[..3].to_vec()), ..town.clone() }.plan().geopackage;
     Town { more_existing: dice.random_bool(0.3).then(earlier), ..town }
 }

@@ -1,0 +1,126 @@
+//! Whether a date has passed. Files write them in any order and to any precision, so each reading must agree.
+
+use std::str::FromStr;
+use time::{Date, Month, OffsetDateTime};
+
+const MONTHS: [&str; 12] = [
+    "january",
+    "february",
+    "march",
+    "april",
+    "may",
+    "june",
+    "july",
+    "august",
+    "september",
+    "october",
+    "november",
+    "december",
+];
+const BESIDE_DATES: [&str; 10] = ["t", "z", "utc", "gmt", "am", "pm", "st", "nd", "rd", "th"];
+/// Databases write these years for no date.
+const UNSET_YEARS: [i32; 6] = [0, 1, 1899, 1900, 2999, 9999];
+const LETTERS: std::ops::RangeInclusive<usize> = 4..=40;
+
+/// The day as of which a file is read.
+#[derive(Clone, Copy, Debug)]
+pub struct Day(Date);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum When {
+    Past,
+    ToCome,
+    /// As this very year is.
+    Unsure,
+    Unset,
+}
+
+impl FromStr for Day {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let read = || {
+            let [year, month, day] = Vec::from_iter(text.trim().split('-'))[..] else { return None };
+            let month = Month::try_from(month.parse::<u8>().ok()?).ok().filter(|_| year.len() == 4)?;
+            Date::from_calendar_date(year.parse().ok()?, month, day.parse().ok()?).ok()
+        };
+        read().map(Self).ok_or_else(|| "expected a day, such as 2030-01-31".into())
+    }
+}
+
+/// A year, and its month and day if it has them.
+type Reading = (i32, Option<u8>, Option<u8>);
+
+impl Day {
+    pub fn today() -> Self {
+        Self(OffsetDateTime::now_utc().date())
+    }
+
+    /// `None` if it is no date. A year or a month alone is one only if a date `is_expected`.
+    pub fn when(self, text: &str, is_expected: bool) -> Option<When> {
+        let mut all = readings(text)?;
+        if all.iter().any(|own| UNSET_YEARS.contains(&own.0) || *own == (1970, Some(1), Some(1))) {
+            return (text.len() >= 8).then_some(When::Unset);
+        }
+        all.retain(|&(year, month, day)| {
+            (year > 1900 && (year < 2100 || text.contains(['-', '/'])))
+                && month.is_none_or(|own| (1..=12).contains(&own))
+                && day.map_or(is_expected, |own| (1..=31).contains(&own))
+        });
+        let today = (self.0.year(), u8::from(self.0.month()), self.0.day());
+        let when = |(year, month, day): Reading| match () {
+            () if (year, month.unwrap_or(12), day.unwrap_or(31)) <= today => When::Past,
+            () if (year, month.unwrap_or(1), day.unwrap_or(1)) > today => When::ToCome,
+            () => When::Unsure,
+        };
+        all.into_iter().map(when).reduce(|one, other| if one == other { one } else { When::Unsure })
+    }
+}
+
+fn readings(text: &str) -> Option<Vec<Reading>> {
+    (LETTERS.contains(&text.len()) && text.bytes().filter(u8::is_ascii_digit).count() >= 3).then_some(())?;
+    let runs = |is_it: fn(char) -> bool| text.split(move |own| !is_it(own)).filter(|own| !own.is_empty());
+    let mut named = None;
+    for word in runs(char::is_alphabetic).map(str::to_lowercase) {
+        match MONTHS.iter().position(|own| word.len() >= 3 && own.starts_with(&word)) {
+            Some(month) => named = Some(month as u8 + 1),
+            None if BESIDE_DATES.contains(&&*word) && text.starts_with(|own: char| own.is_ascii_digit()) => {}
+            None if named.is_some() && BESIDE_DATES.contains(&&*word) => {}
+            None => return None,
+        }
+    }
+    let small = |run: &str| run.parse::<u8>().ok().filter(|_| run.len() <= 2);
+    let year = |run: &str| match (run.len(), run.parse::<i32>().ok()?) {
+        (4, year) => Some(year),
+        // As POSIX reads two digits.
+        (2, year) => Some(year + if year < 69 { 2000 } else { 1900 }),
+        _ => None,
+    };
+    let is_decimal = text.parse::<f64>().is_ok() && text.contains('.');
+    Some(match (&Vec::from_iter(runs(|own| own.is_ascii_digit()))[..], named) {
+        (&[own] | &[own, "0"], None) if own.len() == 4 => vec![(year(own)?, None, None)],
+        // ArcGIS counts milliseconds.
+        (&[own], None) if matches!(own.len(), 12 | 13) && own.ends_with("000") => {
+            let date = OffsetDateTime::from_unix_timestamp(own.parse::<i64>().ok()? / 1000).ok()?;
+            vec![(date.year(), Some(date.month().into()), Some(date.day()))]
+        }
+        _ if is_decimal => return None,
+        (&[own, ..], None) if matches!(own.len(), 8 | 14) => {
+            vec![(year(&own[..4])?, Some(small(&own[4..6])?), Some(small(&own[6..8])?))]
+        }
+        (&[own], Some(_)) => vec![(year(own)?, named, None)],
+        (&[own, day, ..], Some(_)) if own.len() == 4 => vec![(year(own)?, named, Some(small(day)?))],
+        (&[day, own, ..], Some(_)) => vec![(year(own)?, named, Some(small(day)?))],
+        (&[own, month] | &[month, own], None) if own.len() == 4 => {
+            vec![(year(own)?, Some(small(month)?), None)]
+        }
+        (&[own, month, day, ..], None) if own.len() == 4 => {
+            vec![(year(own)?, Some(small(month)?), Some(small(day)?))]
+        }
+        (&[one, other, own, ..], None) => {
+            let (year, one, other) = (year(own)?, Some(small(one)?), Some(small(other)?));
+            vec![(year, one, other), (year, other, one)]
+        }
+        _ => return None,
+    })
+}

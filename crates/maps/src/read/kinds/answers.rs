@@ -1,0 +1,104 @@
+//! What the user has said of a layer's kinds, with `--built`, `--dig` or `--serve`.
+
+use super::census::Values;
+use crate::ImportError;
+use crate::error::quote;
+use crate::read::gis::{Fields, Purpose, is_same_word};
+use crate::read::ledger::{Account, Ledger};
+use crate::read::schema::is_value;
+use crate::read::table::Hints;
+
+/// In place of a value: each layer that nothing else answers is taken whole.
+pub const ALL: &str = "all";
+const FILLED: &str = "*";
+pub const BLANK: &str = "(blank)";
+
+pub fn flag(purpose: Purpose) -> &'static str {
+    match purpose {
+        Purpose::Cables => "built",
+        Purpose::Sites => "serve",
+        _ => "dig",
+    }
+}
+
+pub fn given(purpose: Purpose, hints: &Hints) -> &[String] {
+    match purpose {
+        Purpose::Cables => &hints.built,
+        Purpose::Sites => &hints.serve,
+        _ => &hints.dig,
+    }
+}
+
+/// What is said of one column.
+#[derive(Default)]
+pub struct Answer<'a> {
+    kept: Vec<&'a str>,
+    left: Vec<&'a str>,
+    /// Whether the user named the column, and not only a value.
+    pub has_heading: bool,
+}
+
+fn fits(given: &str, value: &str) -> bool {
+    let is_it = |value: &str| given != FILLED && is_value(given, value);
+    is_it(value) || (given == BLANK && value.is_empty()) || Fields::items(value).into_iter().any(is_it)
+}
+
+impl<'a> Answer<'a> {
+    /// `None` unless the column has one of the values, so that a misspelt answer brings the question back. A value without
+    /// a heading is for a column that `takes_bare` it.
+    pub fn of(
+        given: &'a [String],
+        (heading, values): (&str, &Values),
+        has_blanks: bool,
+        takes_bare: impl Fn(&str) -> bool,
+        (flag, account): (&'static str, Account),
+    ) -> Option<Self> {
+        let mut answer = Self::default();
+        for text in given {
+            let (list, value) = match text.split_once('=') {
+                Some((name, value)) if is_same_word(name.trim_end_matches('!'), heading) => {
+                    answer.has_heading = true;
+                    (if name.ends_with('!') { &mut answer.left } else { &mut answer.kept }, value.trim())
+                }
+                None if takes_bare(text) => (&mut answer.kept, text.trim()),
+                _ => continue,
+            };
+            account.heed(flag, text);
+            list.push(value);
+        }
+        let is_met = |own: &&str| {
+            *own == FILLED
+                || values.has_more
+                || values.all().chain(has_blanks.then_some("")).any(|value| fits(own, value))
+        };
+        answer.kept.iter().chain(&answer.left).any(is_met).then_some(answer)
+    }
+
+    /// Of a value that it names.
+    pub fn says(&self, value: &str) -> Option<bool> {
+        let is_in = |list: &[&str]| list.iter().any(|own| fits(own, value));
+        if is_in(&self.left) { Some(false) } else { is_in(&self.kept).then_some(true) }
+    }
+
+    /// Of any other. Whoever lists what is there counts on the rest being left out.
+    pub fn keeps_rest(&self, value: &str) -> bool {
+        let has_filled = |list: &[&str]| !value.is_empty() && list.contains(&FILLED);
+        !has_filled(&self.left) && (self.kept.is_empty() || has_filled(&self.kept))
+    }
+}
+
+/// An answer that is for no layer would be ignored.
+pub fn check_used(hints: &Hints, ledger: &Ledger) -> Result<(), ImportError> {
+    for purpose in [Purpose::Cables, Purpose::Roads, Purpose::Sites] {
+        let (flag, noun) = (flag(purpose), purpose.noun());
+        if let Some(lost) =
+            given(purpose, hints).iter().find(|own| *own != ALL && !ledger.is_heeded(flag, own))
+        {
+            return Err(ImportError(format!(
+                "--{flag} {} is for no {noun} here. Give a column that some {noun} has, as --{flag} HEADING=VALUE",
+                quote(lost)
+            )));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,353 @@
+//! Decides once how each of a layer's columns is read, and then which features are there.
+
+use super::answers::{self, ALL, Answer};
+use super::census::{Census, FOLDER, Values, kind};
+use super::question;
+use super::reading::{Reading, Role, Says, flag};
+use crate::error::{first_few, quote};
+use crate::read::dates::Day;
+use crate::read::gis::{Fields, Purpose, RAILS, WATERS};
+use crate::read::ledger::Account;
+use crate::read::schema::{Column, OURS, Schema, has_heading};
+use crate::read::sheet::columns::{NAME, REMARKS};
+use crate::read::sheet::renames::STATUS;
+use crate::read::table::Hints;
+use crate::read::word::{CLASS, HIGHWAY};
+use crate::{Budget, ImportError};
+
+/// An attribute, and its value.
+pub type Saying = (String, String);
+
+pub enum Status {
+    There,
+    /// With each reason.
+    Absent(Vec<Saying>),
+    /// It counts as there, though this may mean otherwise.
+    Assumed(Saying),
+}
+
+/// What a layer is read for, and with.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    pub purpose: Purpose,
+    pub hints: &'a Hints,
+    pub account: Account<'a>,
+    /// Whether something else reads this value of this column, as a tariff does.
+    pub is_read: &'a (dyn Fn(&str, &str) -> bool + Sync),
+    /// Whether its columns are a planner's notes on a plan.
+    pub is_of_notes: bool,
+    /// Whether it is taken row for row, unless its schema is known or the user says otherwise.
+    pub is_own_list: bool,
+    /// Whether the user has already said which features count, in some other way.
+    pub is_chosen: bool,
+}
+
+impl<'a> Setting<'a> {
+    pub fn new(
+        purpose: Purpose,
+        hints: &'a Hints,
+        account: Account<'a>,
+        is_read: &'a (dyn Fn(&str, &str) -> bool + Sync),
+    ) -> Self {
+        Self { purpose, hints, account, is_read, is_of_notes: false, is_own_list: false, is_chosen: false }
+    }
+}
+
+pub struct Sieve<'a> {
+    pub schema: Option<&'static Schema>,
+    /// The layer's, in lower case.
+    pub headings: Vec<String>,
+    readings: Vec<Reading<'a>>,
+    purpose: Purpose,
+    today: Day,
+    /// Whether the user has said anything of this layer.
+    is_answered: bool,
+}
+
+impl<'a> Sieve<'a> {
+    /// Any question goes to the ledger, and what it is about counts as there meanwhile. Features without `fields` are not judged.
+    pub fn new<'f, T: Sync>(
+        features: &'f [T],
+        fields: impl Fn(&'f T) -> Option<Fields> + Sync,
+        metres: impl Fn(&'f T) -> Option<f64> + Sync,
+        setting: Setting<'a>,
+        budget: &Budget,
+    ) -> Result<Self, ImportError> {
+        let Setting { purpose, hints, account, .. } = setting;
+        let today = hints.as_of.unwrap_or_else(Day::today);
+        let census = Census::of(features, &fields, today, budget)?;
+        let headings = Vec::from_iter(census.columns.keys().map(String::as_str));
+        let schema =
+            Schema::of(purpose, &headings, |heading, is_it| census.columns[heading].all().any(is_it));
+        let mut sieve = Self {
+            schema: schema.filter(|own| !own.is_asked_about),
+            headings: census.columns.keys().cloned().collect(),
+            readings: Vec::new(),
+            purpose,
+            today,
+            is_answered: false,
+        };
+        sieve.bind(&census, setting);
+        if setting.is_own_list && schema.is_none() {
+            sieve.readings.retain(|own| own.answer.is_some());
+        }
+        let takes_all = setting.is_chosen
+            || answers::given(purpose, hints).iter().any(|own| own == ALL)
+            || (purpose == Purpose::Cables && hints.columns.choice(STATUS, |_| false).is_some());
+        let clashes = match purpose == Purpose::Cables && !sieve.is_answered && !takes_all {
+            true => sieve.clashes(features.iter().filter_map(&fields)),
+            false => Vec::new(),
+        };
+        let is_open = |own: &&Reading| {
+            let Some(values) = census.columns.get(&own.heading) else { return false };
+            let all = values.all().chain((values.filled < census.features).then_some(""));
+            let mut unknown = all.filter(|value| own.says(value, purpose, today) == Says::Unknown);
+            let is_free = sieve.schema.is_some_and(|schema| schema.has_free_tags)
+                && (purpose, &*own.heading) != (Purpose::Cables, STATUS)
+                && !matches!(own.role, Role::Published(_));
+            let is_settled = sieve.is_answered || takes_all || is_free;
+            unknown.any(|value| !is_settled || own.insists(value)) || clashes.contains(&&*own.heading)
+        };
+        let open = Vec::from_iter(sieve.readings.iter().filter(is_open));
+        if open.is_empty() {
+            sieve.say(&census, account);
+        } else {
+            account.ask(question::of(
+                &open,
+                &census,
+                features,
+                &fields,
+                metres,
+                (purpose, account.file),
+                today,
+            ));
+        }
+        // What nothing reads says nothing of a road or a site, and they are many.
+        sieve.readings.retain(|own| {
+            purpose == Purpose::Cables
+                || own.answer.is_some()
+                || !matches!(own.role, Role::Unread | Role::Label)
+        });
+        Ok(sieve)
+    }
+
+    fn bind(&mut self, census: &Census, setting: Setting<'a>) {
+        let Setting { purpose, hints, account, .. } = setting;
+        let named = match purpose {
+            Purpose::Sites => None,
+            _ => hints.columns.choice(STATUS, |own| census.columns.contains_key(own)).flatten(),
+        };
+        named.into_iter().for_each(|heading| account.has_named(heading));
+        for (heading, values) in &census.columns {
+            let role = match named {
+                Some(own) if own == heading => Some(Role::of_works(heading).unwrap_or(Role::Status)),
+                _ => self.role(heading, values, census.features, setting),
+            };
+            // The code 1 of a status is not the 1 under `abandoned`.
+            let takes_bare = |value: &str| match role {
+                Some(Role::Status | Role::Class) => value != ALL,
+                Some(Role::Done | Role::Ended | Role::Unbuilt) => named.is_some() || flag(value).is_none(),
+                _ => heading == FOLDER,
+            };
+            let (given, has_blanks) = (answers::given(purpose, hints), values.filled < census.features);
+            let answer = Answer::of(
+                given,
+                (heading, values),
+                has_blanks,
+                takes_bare,
+                (answers::flag(purpose), account),
+            );
+            let is_overruled = named.is_some_and(|own| own != heading)
+                && answer.is_none()
+                && (purpose == Purpose::Cables || matches!(role, Some(Role::Status)));
+            if let Some(role) = role.or(answer.as_ref().map(|_| Role::Unread)).filter(|_| !is_overruled) {
+                let blank = match role {
+                    Role::Done => Reading::blank_of_done(values, setting.is_of_notes, self.today),
+                    _ => Says::Nothing,
+                };
+                self.readings.push(Reading { heading: heading.clone(), role, answer, blank });
+            }
+        }
+        self.is_answered = self.readings.iter().any(|own| own.answer.is_some());
+        // Whoever says which status counts does not mean `maintenance_status` too.
+        let is_status = |own: &Reading| matches!(own.role, Role::Status);
+        if self
+            .readings
+            .iter()
+            .any(|own| is_status(own) && own.answer.as_ref().is_some_and(|own| own.has_heading))
+        {
+            self.readings.retain(|own| !is_status(own) || own.answer.is_some() || own.heading == STATUS);
+        }
+        // A road may have these among tags that are unpacked later.
+        let statuses =
+            OURS.headings.status.iter().filter(|_| named.is_none()).map(|own| (&**own, Role::Status));
+        for (heading, role) in [(HIGHWAY, Role::Class)].into_iter().chain(statuses) {
+            if purpose == Purpose::Roads && self.readings.iter().all(|own| own.heading != heading) {
+                self.readings.push(Reading {
+                    heading: heading.into(),
+                    role,
+                    answer: None,
+                    blank: Says::Nothing,
+                });
+            }
+        }
+    }
+
+    /// `None` for a column that says nothing of what is there.
+    fn role(&self, heading: &str, values: &Values, features: usize, setting: Setting) -> Option<Role> {
+        let (purpose, ours) = (self.purpose, &OURS.headings);
+        let (is_cable, are_kinds) = (purpose == Purpose::Cables, values.are_kinds(heading, features));
+        if let Some(column) = self.schema.and_then(|own| own.column(heading)) {
+            return Some(Role::Published(column));
+        } else if has_heading(&ours.status, heading) {
+            return Some(Role::Status);
+        }
+        match Role::of_works(heading).filter(|_| is_cable) {
+            // A `status_date` is none, and a schema's `phase` is its own.
+            Some(Role::Status) if !are_kinds || self.schema.is_some() => return None,
+            Some(role) => return Some(role),
+            None => {}
+        }
+        let unread = || (self.schema.is_none() && are_kinds).then_some(Role::Unread);
+        let is_read = |value: &str| (setting.is_read)(heading, value);
+        let is_mentioned = || values.all().any(|own| OURS.mentions_unbuilt(own));
+        let is_of_ends =
+            || ours.end_levels.iter().chain(&ours.end_nodes).any(|own| has_heading(own, heading));
+        match heading {
+            FOLDER if values.counts.len() == 1 && values.filled == features => Some(Role::Label),
+            FOLDER => unread().or(Some(Role::Label)),
+            _ if heading == NAME[0] => is_cable.then_some(Role::Label),
+            // A remark may mention anything.
+            _ if REMARKS.contains(&heading) => {
+                let is_stated =
+                    |own: &str| own.split(['\n', ';', ',', ':', '=']).any(|own| OURS.is_unbuilt(own));
+                (is_cable && values.all().any(is_stated)).then_some(Role::Label)
+            }
+            _ if purpose != Purpose::Sites && CLASS.contains(&heading) => {
+                let is_known = |own: &str| is_read(own) || is_a_known_class(own);
+                let is_ours =
+                    CLASS[..3].contains(&heading) || values.all().flat_map(Fields::items).all(is_known);
+                // A road's `class` of `planned` is a route that the planner has drawn.
+                let role = (is_cable || CLASS[1..3].contains(&heading)).then_some(Role::Class);
+                if is_ours || (is_cable && is_mentioned() && !are_kinds) { role } else { unread().or(role) }
+            }
+            // As a plan has it.
+            "kind" if is_cable && values.all().all(|own| own == "cable") => None,
+            "layer" if values.all().flat_map(Fields::items).all(|own| own.parse::<f64>().is_ok()) => None,
+            _ if has_heading(&ours.plain, heading) || has_heading(ours.of(purpose), heading) => None,
+            _ if purpose == Purpose::Roads && is_of_ends() => None,
+            _ => unread().filter(|_| !values.all().all(is_read) && !setting.hints.columns.names(heading)),
+        }
+    }
+
+    /// The columns of which one calls some cable built, and another not.
+    fn clashes(&self, cables: impl Iterator<Item = Fields>) -> Vec<&str> {
+        let mut found = Vec::new();
+        let is_telling = |own: &&Reading| !matches!(own.role, Role::Unread | Role::Label);
+        for fields in cables.take_while(|_| self.readings.iter().filter(is_telling).nth(1).is_some()) {
+            let said = self.said(|heading| fields.text(&[heading]));
+            let is_sure = |says| [Says::There, Says::NotThere].contains(&says);
+            if said.iter().any(|own| own.2 == Says::There) && said.iter().any(|own| own.2 == Says::NotThere) {
+                found.extend(said.iter().filter(|own| is_sure(own.2)).map(|own| &*own.0.heading));
+                found.sort_unstable();
+                found.dedup();
+            }
+        }
+        found
+    }
+
+    fn said(&self, value: impl Fn(&str) -> Option<String>) -> Vec<(&Reading<'a>, String, Says)> {
+        let say = |own: &Reading| {
+            let text = value(&own.heading).unwrap_or_default();
+            let says = own.says(kind(&text, self.today), self.purpose, self.today);
+            (says != Says::Nothing).then_some((text, says))
+        };
+        self.readings.iter().filter_map(|own| say(own).map(|(text, says)| (own, text, says))).collect()
+    }
+
+    /// Of the feature that has this `value` under each heading.
+    pub fn status(&self, value: impl Fn(&str) -> Option<String>) -> Status {
+        let said = self.said(value);
+        let saying = |(own, text, _): &(&Reading, String, Says)| (own.heading.clone(), text.clone());
+        let reasons = |(own, text, _): &(&Reading, String, Says)| {
+            // Of a list of statuses, each that tells.
+            let items = Fields::items(text).into_iter().filter(|item| OURS.is_unbuilt(item));
+            let mut items = Vec::from_iter(
+                items.filter(|item| own.says(item, self.purpose, self.today) == Says::NotThere),
+            );
+            items.extend(items.is_empty().then_some(&**text));
+            Vec::from_iter(items.into_iter().map(|item| (own.heading.clone(), item.to_owned())))
+        };
+        let against = Vec::from_iter(said.iter().filter(|own| own.2 == Says::NotThere).flat_map(reasons));
+        let is_vouched_for = said.iter().any(|own| own.2 == Says::There);
+        // Two statuses that disagree were asked about, and the user has said to take what is in doubt.
+        if self.purpose == Purpose::Cables && is_vouched_for && !self.is_answered && !against.is_empty() {
+            return Status::Assumed(against[0].clone());
+        } else if !against.is_empty() {
+            return Status::Absent(against);
+        }
+        let is_doubt = |own: &&(&Reading, String, Says)| {
+            own.2 == Says::Unknown && (!matches!(own.0.role, Role::Unread) || OURS.mentions_unbuilt(&own.1))
+        };
+        let lacking = || {
+            let status = self.readings.iter().find(|own| own.heading == STATUS && !is_vouched_for)?;
+            Some((status.heading.clone(), String::new())).filter(|_| self.purpose == Purpose::Cables)
+        };
+        let doubt = said.iter().find(is_doubt).filter(|_| !is_vouched_for).map(saying);
+        doubt.or_else(lacking).map_or(Status::There, Status::Assumed)
+    }
+
+    /// Whether it can leave anything out.
+    pub fn is_idle(&self) -> bool {
+        self.readings.is_empty()
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.is_answered
+    }
+
+    /// The schema's columns that the layer has, each with its heading there.
+    pub fn published(&self) -> impl Iterator<Item = (&str, &'static Column)> {
+        self.headings.iter().filter_map(|own| Some((&**own, self.schema?.column(own)?)))
+    }
+
+    /// Those that decide what is there.
+    pub fn read_headings(&self) -> impl Iterator<Item = &str> {
+        self.readings.iter().map(|own| &*own.heading)
+    }
+
+    fn say(&self, census: &Census, account: Account) {
+        if let Some(schema) = self.schema {
+            account.say(format!("its schema is that of {}", schema.name));
+        }
+        let words = |own: &Reading| {
+            let values = census.columns.get(&own.heading)?.counts.iter();
+            let values = first_few(values.map(|(value, count)| format!("{} ({count})", quote(value))));
+            Some(format!("{} with {values}", quote(&own.heading)))
+        };
+        let is_read = |own: &&Reading| {
+            own.answer.is_some()
+                || !matches!(own.role, Role::Unread | Role::Label | Role::Class | Role::Published(_))
+        };
+        let read = first_few(self.readings.iter().filter(is_read).filter_map(words));
+        match (self.purpose, read.is_empty()) {
+            (Purpose::Cables, false) => account.say(format!("whether cable is built is read from {read}")),
+            (Purpose::Cables, true) if census.features > 0 && self.published().next().is_none() => account
+                .say(format!(
+                    "no column is taken for a status, so all its cables ({}) count as built",
+                    census.features
+                )),
+            (purpose, false) => account.say(format!("which {}s count is read from {read}", purpose.noun())),
+            _ => {}
+        }
+    }
+}
+
+fn is_a_known_class(text: &str) -> bool {
+    let classes = &OURS.classes;
+    classes.is_road(text)
+        || classes.is_cable(text)
+        || classes.is_other(text)
+        || OURS.is_unbuilt(text)
+        || RAILS.iter().chain(WATERS).any(|own| own.eq_ignore_ascii_case(text))
+}

@@ -1,0 +1,51 @@
+//! Which rows of a file of sites are no premises: what a register keeps of the past, and what the user has left out.
+
+use super::gis::{Purpose, is_of_plan};
+use super::kinds::{Setting, Sieve, Status};
+use super::schema::Schema;
+use super::sheet::columns::SERVE;
+use super::table::{Hints, Row, Table};
+use crate::error::quote;
+use crate::{Budget, ImportError};
+use indexmap::IndexMap;
+
+#[derive(Default)]
+pub struct Standing {
+    /// The rows that are left out, by what they are.
+    pub left: IndexMap<String, Vec<usize>>,
+    /// The columns that were read for that.
+    pub headings: Vec<String>,
+}
+
+impl Standing {
+    /// A sheet in no known schema is the planner's own list, and an `.osm.pbf` gives only its buildings.
+    pub fn of(table: &Table, is_osm: bool, hints: &Hints, budget: &Budget) -> Result<Self, ImportError> {
+        let headings = Vec::from_iter(table.all_headings());
+        let may_be_published = || Schema::of(Purpose::Sites, &headings, |_, _| true).is_some();
+        let is_answered = hints.serve.iter().any(|own| own.contains('='));
+        if !is_answered && (is_osm || (table.is_sheet() && !may_be_published())) {
+            return Ok(Self::default());
+        }
+        let is_bound = |heading: &str, _: &str| table.binds(heading);
+        let setting = Setting {
+            is_own_list: table.is_sheet() || is_osm,
+            is_chosen: table.heading(SERVE) == Some(SERVE[0]),
+            ..Setting::new(Purpose::Sites, hints, table.account, &is_bound)
+        };
+        let fields = |row: &Row| Some(table.fields(row)).filter(|own| !is_of_plan(own));
+        let sieve = Sieve::new(&table.rows, fields, |_| None, setting, budget)?;
+        let mut left = IndexMap::<_, Vec<_>>::new();
+        let rows = if sieve.is_idle() { &[] } else { &table.rows[..] };
+        let status = |row: &Row| fields(row).map(|own| sieve.status(|heading| own.text(&[heading])));
+        for (row, status) in crate::parallel::in_order(rows, status).enumerate() {
+            let Some(Status::Absent(reasons)) = status else { continue };
+            let heading = &reasons[0].0;
+            let published = sieve.schema.and_then(|own| own.column(heading)).filter(|_| !sieve.is_answered());
+            let what = published
+                .and_then(|own| own.left_are.clone())
+                .unwrap_or_else(|| format!("sites that are left out for their {}", quote(heading)));
+            left.entry(what).or_default().push(row);
+        }
+        Ok(Self { left, headings: sieve.read_headings().map(str::to_owned).collect() })
+    }
+}
