@@ -92,6 +92,7 @@ impl Bounding {
                 threads: (THREADS_PER_DUE * means.threads * sites / open_sites.max(1))
                     .clamp(1, means.threads),
                 needs_bound: true,
+                gap_ppm: None,
                 checkpoint: own.and_then(|own| own.checkpoint.clone()),
             };
             (task::task(block, &order), Note { name, window })

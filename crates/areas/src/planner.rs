@@ -58,7 +58,7 @@ impl Planner {
             let areas = (0..map.exchanges().len() as u32).collect();
             Some(Division::new(map, forest, areas, Vec::new()))
         })?;
-        Some(Self { is_marked: false, ..Self::new(division, Knowledge::new(), Phase::Tiles(0), most_share) })
+        Some(Self { is_marked: false, ..Self::new(division, Knowledge::new(), Phase::Tiles, most_share) })
     }
 
     pub fn resume(
@@ -122,7 +122,7 @@ impl Planner {
             }
         }
         let is_bookmark_due = match self.rehearsal.phase {
-            Phase::Tiles(_) => true,
+            Phase::Tiles => true,
             Phase::Joints(_) => false,
             // A conflict that a bookmark left out would only come back, after a whole round.
             Phase::Prices => {
@@ -149,7 +149,7 @@ impl Planner {
             return false;
         }
         self.windows = Some(Round::post("windows", tasks, context));
-        if matches!(self.rehearsal.phase, Phase::Tiles(_) | Phase::Joints(0)) {
+        if matches!(self.rehearsal.phase, Phase::Tiles | Phase::Joints(0)) {
             self.offer(context);
         }
         true

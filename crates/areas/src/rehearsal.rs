@@ -9,7 +9,7 @@ use crate::round::Outputs;
 use crate::subtours::distinct;
 use crate::task::{self, Order, Solved};
 use crate::tuning::{
-    JOINT_HOPS, JOINT_PASSES, SPOT_HOPS, STRIP_HOPS, TILE_HOPS, TILE_JUNCTIONS, TILE_PASSES, WINDOW_TIME,
+    JOINT_HOPS, JOINT_PASSES, SPOT_HOPS, STRIP_HOPS, TILE_GAP_PPM, TILE_HOPS, TILE_JUNCTIONS, WINDOW_TIME,
 };
 use crate::watershed::Area;
 use crate::window::Window;
@@ -19,12 +19,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use steiner::{Assurance, Settings};
 
-/// Each counts its rounds from 0.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
     /// The true problem is solved tile by tile, all over the map.
-    Tiles(usize),
-    /// Then along the borders and where the tiles disagreed, and again where that has changed the plan.
+    Tiles,
+    /// Then along the borders and where the tiles disagreed, and again where that has changed the plan. It counts its rounds.
     Joints(usize),
     /// Areas look for moves at their prices.
     Prices,
@@ -63,9 +62,9 @@ impl Rehearsal {
     /// The next round's tasks. With prices there are none once no window has anything left to find.
     pub fn tasks(&mut self, division: &mut Division, settings: Settings) -> Vec<(Task, Note)> {
         let wishes = match self.phase {
-            Phase::Tiles(pass) => Vec::from_iter(
-                tiles(&division.map, pass).into_iter().map(|it| Wish::new(None, it, TILE_HOPS)),
-            ),
+            Phase::Tiles => {
+                Vec::from_iter(tiles(&division.map).into_iter().map(|it| Wish::new(None, it, TILE_HOPS)))
+            }
             Phase::Joints(pass) => {
                 if pass == 0 {
                     division.stir_borders();
@@ -77,6 +76,7 @@ impl Rehearsal {
             Phase::Prices => self.relaxed_wishes(division),
         };
         let (division, settings) = (&*division, settings.with_assurance(Assurance::Plain));
+        let gap_ppm = (self.phase == Phase::Tiles).then_some(TILE_GAP_PPM);
         let tasks = |Wish { area, seeds, hops, mut conflict }| {
             let windows = division.scene(area).around(&seeds, hops, conflict.is_none());
             windows.into_iter().map(move |(subproblem, window)| {
@@ -86,6 +86,7 @@ impl Rehearsal {
                     time_limit: WINDOW_TIME.for_sites(subproblem.site_count()),
                     threads: 1,
                     needs_bound: false,
+                    gap_ppm,
                     checkpoint: None,
                 };
                 let note = Note { window, is_relaxed: area.is_some(), conflict: conflict.take() };
@@ -121,9 +122,9 @@ impl Rehearsal {
         };
         let found: Vec<_> = outputs.into_par_iter().map(read).collect();
         match self.phase {
-            Phase::Tiles(pass) => {
+            Phase::Tiles => {
                 division.mend(found.into_iter().flat_map(|(changes, _)| changes));
-                self.phase = if pass + 1 < TILE_PASSES { Phase::Tiles(pass + 1) } else { Phase::Joints(0) };
+                self.phase = Phase::Joints(0);
             }
             Phase::Joints(pass) => {
                 learn_moves(division, found);
@@ -160,15 +161,11 @@ fn by_area(division: &Division, vertices: Vec<Vertex>) -> BTreeMap<Area, Vec<Ver
     areas
 }
 
-/// All junctions, in balls that are grown breadth first. Each pass grows them from other places.
-fn tiles(map: &Map, pass: usize) -> Vec<Vec<Vertex>> {
+/// All junctions, in balls that are grown breadth first.
+fn tiles(map: &Map) -> Vec<Vec<Vertex>> {
     let mut is_taken = Vec::from_iter(map.vertices().map(|vertex| map.is_group(vertex)));
-    let mut starts = Vec::from_iter(map.vertices());
-    if pass % 2 == 1 {
-        starts.reverse();
-    }
     let (mut tiles, mut tile) = (Vec::new(), Vec::new());
-    for start in starts {
+    for start in map.vertices() {
         let mut next = tile.len();
         tile.extend((!std::mem::replace(&mut is_taken[start as usize], true)).then_some(start));
         while next < tile.len() && tile.len() < TILE_JUNCTIONS {

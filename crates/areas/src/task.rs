@@ -23,6 +23,7 @@ pub struct Order {
     /// Each vertex's parent in the incumbent.
     pub start: Vec<Vertex>,
     pub time_limit: Duration,
+    pub gap_ppm: Option<u32>,
     pub threads: usize,
     /// A window is solved only for its plan.
     pub needs_bound: bool,
@@ -72,7 +73,7 @@ fn solve(
     let is_certified = order.settings.assurance == Assurance::Certify;
     let archive = is_certified.then(|| Archive::new(fragments.clone(), u64::MAX));
     let options = Options { threads: order.threads, ..Options::default() };
-    let run = Run::new(instance.clone(), &options, None, archive.clone(), order.checkpoint)?;
+    let run = Run::new(instance.clone(), &options, order.gap_ppm, archive.clone(), order.checkpoint)?;
     let own = |cost: Cost| cost.saturating_sub(instance.offset());
     // One area with a poor bound would spoil the whole map's.
     let lacks_bound = || {

@@ -46,9 +46,10 @@ pub const IDLE_STREETS_PER_HOP: usize = 3;
 /// Places that lie apart share a window until it has so many vertices.
 pub const WINDOW_VERTICES: usize = 1500;
 /// The first plan is improved in tiles of so many junctions, which overlap by so many streets.
-pub const TILE_JUNCTIONS: usize = 4000;
+pub const TILE_JUNCTIONS: usize = 12_000;
 pub const TILE_HOPS: usize = 1;
-pub const TILE_PASSES: usize = 2;
+/// Where tiles meet, the plan is five times as far from the best.
+pub const TILE_GAP_PPM: u32 = 2000;
 /// Then over its borders and seams.
 pub const JOINT_PASSES: usize = 3;
 
