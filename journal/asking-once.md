@@ -43,6 +43,21 @@ These were weighed against the reproducers and the tests, and were not built, un
 - **Part all roads whose ends have different node ids.** OSMnx draws some edges against their direction, and two tiles number the node on their border apart. An id counts only if it has one position in the whole file, and two ends or more.
 - **Read no clock, so that the same files give the same instance.** That made the present year a constant. Only a file with dates depends on the day, and `--as-of` fixes it.
 
+## What it changed
+
+| | Before | After |
+|---|---|---|
+| 13 outside reproducers of misread or wrongly refused files | All show | None does |
+| 18 imports of two invented countries of 50,000 premises | | No question, and the same bytes |
+| 18 imports of three invented regions | Needless warnings of hidden tariffs | No question |
+| Prince Edward Island from an `.osm.pbf`, processor seconds (medians of six, both without link-time optimisation) | 2.65 | 2.71 |
+| 100,000 invented premises with duct, from GeoPackages (medians of three, the first a release build) | 3.8 | 3.3 |
+
+The times are from three cores of a busy machine, where runs differ by 20%. The count of values replaced a pass that looked for words of a status, and an `.osm.pbf` needs neither.
+
+A review had expected some 900 lines less. The source of `maps` grew by 570 lines, beside 360 of data: the guesses went, but questions, answers, dates and junctions came, and for roads and sites too.
+80 or so older tests met a question or another message. Fixtures with a stray column now answer `all`, and the tests of single words in the lists became one test of kinds in any language.
+
 ## What is still not found
 
 - A sheet of sites from a register that no file here names is taken row for row, as a planner's own list is. `import` names the columns that it did not read.
