@@ -8,40 +8,16 @@ use std::path::{Path, PathBuf};
 
 pub const GEOPACKAGE: &[&str] = &["gpkg"];
 pub const GEOJSON: &[&str] = &["geojson", "json"];
+pub const PARQUET: &[&str] = &["parquet", "geoparquet"];
+pub const ARCHIVE: &[&str] = &["zip"];
 pub const MAP: &[&str] = &["geojson", "gpkg", "json"];
 pub const SHEET: &[&str] = &["csv", "xlsx"];
 pub const PLOT: &[&str] = &["svg"];
 pub const INSTANCE: &[&str] = &["stp", "gr"];
 /// A program that opens a file by one of these endings expects another format. Any other ending promises nothing.
 const OTHERS: &[&str] = &[
-    "zip",
-    "parquet",
-    "geoparquet",
-    "shp",
-    "dbf",
-    "fgb",
-    "gdb",
-    "gml",
-    "kml",
-    "kmz",
-    "dxf",
-    "dwg",
-    "tab",
-    "pbf",
-    "osm",
-    "geojsonl",
-    "xls",
-    "xlsm",
-    "ods",
-    "tsv",
-    "pdf",
-    "png",
-    "jpg",
-    "jpeg",
-    "html",
-    "gz",
-    "zst",
-    "toml",
+    "shp", "dbf", "fgb", "gdb", "gml", "kml", "kmz", "dxf", "dwg", "tab", "pbf", "osm", "geojsonl", "xls",
+    "xlsm", "ods", "tsv", "pdf", "png", "jpg", "jpeg", "html", "gz", "zst", "toml",
 ];
 
 fn has_ending(path: &Path, endings: &[&str]) -> bool {
@@ -51,7 +27,8 @@ fn has_ending(path: &Path, endings: &[&str]) -> bool {
 /// Of a flag that writes only these.
 pub fn named(endings: &'static [&'static str]) -> impl TypedValueParser<Value = PathBuf> {
     PathBufValueParser::new().try_map(move |path| {
-        let is_known = [MAP, SHEET, PLOT, INSTANCE, OTHERS].iter().any(|all| has_ending(&path, all));
+        let is_known =
+            [MAP, PARQUET, ARCHIVE, SHEET, PLOT, INSTANCE, OTHERS].iter().any(|all| has_ending(&path, all));
         match is_known && !has_ending(&path, endings) {
             true => Err(format!("this flag writes .{}, so that name would be false", endings.join(" or ."))),
             false => Ok(path),

@@ -1,7 +1,7 @@
 //! GIS files and earlier plans, as the command line names them.
 
 use crate::input::Input;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use api::{Answer, Status};
 use maps::Budget;
 use maps::gis::{Dataset, Format, Source};
@@ -43,7 +43,9 @@ impl Opened {
         let (path, layer) = split(path);
         let read = |path: &Path| {
             let name = path.display().to_string();
-            std::fs::read(path).context(name.clone()).map(|bytes| (name, maps::plain_json(bytes)))
+            ensure!(!path.is_dir(), "{name} is a folder. Give each of its files. {}", maps::gis::CONVERT);
+            let bytes = maps::plain_json(std::fs::read(path).context(name.clone())?);
+            Ok(maps::gis::unpacked(&name, bytes, &Budget::unlimited()).map(|bytes| (name, bytes))?)
         };
         let mut files = vec![read(&path)?];
         match Format::of(&files[0].1) {

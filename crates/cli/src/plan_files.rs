@@ -27,6 +27,14 @@ pub struct PlanFiles {
     #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOJSON))]
     geojson: Option<PathBuf>,
 
+    /// Write the plan as one GeoParquet file, with the same features
+    #[arg(long, visible_alias = "geoparquet", value_name = "OUT", value_parser = formats::named(formats::PARQUET))]
+    parquet: Option<PathBuf>,
+
+    /// Write the plan as Shapefiles in one .zip, with the bill. Their headings are cut to ten letters
+    #[arg(long, visible_aliases = ["shapefile", "shp"], value_name = "OUT", value_parser = formats::named(formats::ARCHIVE))]
+    shapefiles: Option<PathBuf>,
+
     /// Write cables.geojson, sites.geojson, report.geojson and bill.csv into this folder
     #[arg(long, value_name = "DIR", value_parser = PathBufValueParser::new().map(Layers::in_folder))]
     layers: Option<Layers>,
@@ -50,6 +58,10 @@ pub struct PlanFiles {
     /// Give each cable all of its road's attributes, and not only those that priced it or name it
     #[arg(long)]
     all_attributes: bool,
+
+    /// Print the answer without its edges, of which a country has tens of millions. The plan's files are whole
+    #[arg(long)]
+    pub no_edges: bool,
 }
 
 #[derive(Clone)]
@@ -71,7 +83,10 @@ impl PlanFiles {
         // A folder that has yet to be made holds nothing that could be lost.
         let layers =
             self.layers.iter().filter(|layers| layers.folder.is_dir()).flat_map(|layers| &layers.files);
-        [&self.gpkg, &self.geojson, &self.csv, &self.bill].into_iter().flatten().chain(layers)
+        [&self.gpkg, &self.geojson, &self.parquet, &self.shapefiles, &self.csv, &self.bill]
+            .into_iter()
+            .flatten()
+            .chain(layers)
     }
 
     /// For one of several plans: `plan.gpkg` becomes `plan-LABEL.gpkg`.
@@ -85,10 +100,11 @@ impl PlanFiles {
             name.push(format!("-{label}"));
             path.with_file_name(name).with_added_extension(path.extension().unwrap_or_default())
         };
-        let [gpkg, geojson, csv, bill] =
-            [&self.gpkg, &self.geojson, &self.csv, &self.bill].map(|path| path.as_ref().map(rename));
+        let [gpkg, geojson, parquet, shapefiles, csv, bill] =
+            [&self.gpkg, &self.geojson, &self.parquet, &self.shapefiles, &self.csv, &self.bill]
+                .map(|path| path.as_ref().map(rename));
         let layers = self.layers.as_ref().map(|layers| Layers::in_folder(rename(&layers.folder)));
-        Ok(Self { gpkg, geojson, csv, bill, layers, ..self.clone() })
+        Ok(Self { gpkg, geojson, parquet, shapefiles, csv, bill, layers, ..self.clone() })
     }
 
     pub fn are_wanted(&self) -> bool {
@@ -135,9 +151,13 @@ impl PlanFiles {
             "--optical-reach needs an instance that was imported"
         );
         let folder = self.layers.as_ref().map(|layers| &layers.folder);
-        for (flag, path) in
-            [("gpkg", self.gpkg.as_ref()), ("geojson", self.geojson.as_ref()), ("layers", folder)]
-        {
+        for (flag, path) in [
+            ("gpkg", self.gpkg.as_ref()),
+            ("geojson", self.geojson.as_ref()),
+            ("parquet", self.parquet.as_ref()),
+            ("shapefiles", self.shapefiles.as_ref()),
+            ("layers", folder),
+        ] {
             ensure!(path.is_none() || atlas.has_coordinates(), "--{flag} needs an instance with coordinates");
         }
         if let Some(folder) = folder {
@@ -150,7 +170,7 @@ impl PlanFiles {
     pub fn deliver(&self, atlas: Option<&Atlas>, answer: &Answer, as_json: bool) -> Result<()> {
         let is_of_roads = atlas.is_some_and(Atlas::is_of_roads);
         // Along roads, vertex numbers tell a planner nothing.
-        let edges = answer.edges.as_deref().filter(|_| !is_of_roads).unwrap_or_default();
+        let edges = answer.edges.as_deref().filter(|_| !is_of_roads && !self.no_edges).unwrap_or_default();
         let (mut plan, mut written) = (None, Ok(()));
         if let Some(atlas) = atlas {
             let mut bare = Vec::new();
@@ -171,14 +191,18 @@ impl PlanFiles {
                 .filter(is_news)
                 .for_each(|note| eprintln!("{}", note.replace(char::is_control, " ")));
         }
+        // If the plan could not be written, its edges are the only copy of the tree.
+        let is_bare = self.no_edges && written.is_ok();
         let has_bill = |plan: &Plan| is_of_roads || plan.bill.has_revenues() || plan.bill.has_phases();
         match plan.as_ref().filter(|plan| answer.edges.is_some() && has_bill(plan)) {
+            _ if as_json && is_bare => show::json(&Answer { edges: None, ..answer.clone() })?,
             _ if as_json => show::json(answer)?,
             Some(plan) => {
                 show::write_edges(stdout(), edges)?;
                 show_bill(plan)?;
                 show::write_answer(stdout(), answer, &[])?;
             }
+            None if is_bare => show::write_answer(stdout(), answer, &[])?,
             None => show::answer(answer)?,
         }
         maps::drop_aside(plan);
@@ -191,6 +215,10 @@ impl PlanFiles {
             .iter()
             .try_for_each(|path| output::write_seeking(path, |out| plan.write_geopackage(out)))?;
         self.geojson.iter().try_for_each(|path| output::write(path, |out| plan.write_geojson(out)))?;
+        self.parquet.iter().try_for_each(|path| output::write(path, |out| plan.write_geoparquet(out)))?;
+        self.shapefiles
+            .iter()
+            .try_for_each(|path| output::write_seeking(path, |out| plan.write_shapefiles(out)))?;
         self.csv.iter().try_for_each(|path| formats::write_sheet(path, &plan.sheet()))?;
         let write_bill = |path: &PathBuf| formats::write_sheet(path, &plan.bill.layer());
         self.bill.iter().try_for_each(write_bill)?;

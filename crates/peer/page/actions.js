@@ -11,6 +11,9 @@ const planAs = (format) => (job) => planPath(job, format);
 const DOWNLOADS = {
   gpkg: planAs("gpkg"),
   geojson: planAs("geojson"),
+  parquet: planAs("parquet"),
+  zip: planAs("shapefiles"),
+  "bill.xlsx": planAs("xlsx"),
   csv: planAs("csv"),
   "bill.csv": planAs("bill"),
   "report.geojson": planAs("report"),

@@ -49,7 +49,9 @@ pub fn run(mut args: Args) -> anyhow::Result<Exit> {
             )?;
         }
         if !args.wait {
-            return Ok((session.read(&job, Edges::Always).await?, atlas));
+            let edges =
+                if args.plan_files.no_edges && atlas.is_none() { Edges::Never } else { Edges::Always };
+            return Ok((session.read(&job, edges).await?, atlas));
         }
         let line = Line::new(&MultiProgress::new(), &args.job);
         Ok((session.wait(&job, None, &line).await?, atlas))

@@ -44,6 +44,10 @@ pub struct Args {
     /// Keep a proof, for `result --certificate`
     #[arg(long)]
     certify: bool,
+
+    /// Print each answer without its edges
+    #[arg(long)]
+    no_edges: bool,
 }
 
 impl Args {
@@ -70,7 +74,8 @@ pub fn run(args: Args) -> Result<Exit> {
         let (mut answers, mut exit) = (Vec::new(), Exit::Done);
         while let Some(outcome) = jobs.next().await {
             match outcome {
-                Ok(answer) => {
+                Ok(mut answer) => {
+                    answer.edges.take_if(|_| args.no_edges);
                     if args.remote.json {
                         screen.suspend(|| show::json(&answer))?;
                     }

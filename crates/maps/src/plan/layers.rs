@@ -56,18 +56,31 @@ impl Plan {
         self.geojson(self.sealed(&[layer]).with("name", layer.name), &[layer], out)
     }
 
-    pub fn write_geopackage(&self, out: impl Write + io::Seek) -> io::Result<()> {
+    /// Its head and its notes, as a table.
+    fn about(&self) -> Layer {
         let head = self.sealed(&[&self.cables, &self.sites]);
         let facts = head.iter().map(|(name, value)| (name, Fields::plain(value)));
         let facts = facts.chain(self.notes.iter().map(|note| ("note", note.clone())));
         let rows =
             facts.map(|(name, value)| Row::plain(Fields::default().with("about", name).with("value", value)));
-        let about = Layer { name: "about", shape: None, columns: &["about", "value"], rows: rows.collect() };
-        write::geopackage(
-            &[&self.cables, &self.sites, &self.report, &self.bill.layer(), &about],
-            self.is_geographic,
-            out,
-        )
+        Layer { name: "about", shape: None, columns: &["about", "value"], rows: rows.collect() }
+    }
+
+    pub fn write_geopackage(&self, out: impl Write + io::Seek) -> io::Result<()> {
+        let layers = [&self.cables, &self.sites, &self.report, &self.bill.layer(), &self.about()];
+        write::geopackage(&layers, self.is_geographic, out)
+    }
+
+    /// The same layers, in one archive.
+    pub fn write_shapefiles(&self, out: impl Write + io::Seek) -> io::Result<()> {
+        let layers = [&self.cables, &self.sites, &self.report, &self.bill.layer(), &self.about()];
+        write::shapefiles(&layers, self.is_geographic, out)
+    }
+
+    /// Its cables and then its sites, in one table.
+    pub fn write_geoparquet(&self, out: impl Write) -> io::Result<()> {
+        let layers = [&self.cables, &self.sites];
+        write::geoparquet(&self.sealed(&layers).with("notes", &self.notes), &layers, self.is_geographic, out)
     }
 
     /// One row a cable. Between towns, the first three columns are those of a routes file.

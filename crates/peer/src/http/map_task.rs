@@ -72,10 +72,16 @@ pub struct CurveParameters {
 pub enum Format {
     Geojson,
     Gpkg,
+    /// GeoParquet.
+    Parquet,
+    /// In one .zip.
+    Shapefiles,
     /// One row a cable.
     Csv,
     /// The bill of materials, as CSV.
     Bill,
+    /// The same, as a workbook.
+    Xlsx,
     /// What its import skipped, joined or could not reach, as GeoJSON.
     Report,
     /// All its roads or routes, as one GeoJSON MultiLineString.
@@ -100,6 +106,9 @@ impl Format {
         let written = match self {
             Self::Geojson => plan.write_geojson(reply),
             Self::Gpkg => spooled(reply, |file| plan.write_geopackage(file)),
+            Self::Parquet => plan.write_geoparquet(reply),
+            Self::Shapefiles => spooled(reply, |file| plan.write_shapefiles(file)),
+            Self::Xlsx => write::xlsx(&plan.bill.layer(), reply),
             Self::Csv => plan.write_csv(reply),
             Self::Bill => write::csv(&plan.bill.layer(), reply),
             Self::Report => plan.write_layer(&plan.report, reply),
@@ -114,6 +123,9 @@ impl Format {
             Self::Geojson | Self::Report | Self::Roads => GEOJSON,
             Self::Figures => "application/json",
             Self::Gpkg => "application/geopackage+sqlite3",
+            Self::Parquet => "application/vnd.apache.parquet",
+            Self::Shapefiles => "application/zip",
+            Self::Xlsx => "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet",
             Self::Csv | Self::Bill => "text/csv; charset=utf-8",
         }
     }

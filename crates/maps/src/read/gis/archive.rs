@@ -7,7 +7,7 @@ use std::io::{Cursor, Read};
 /// The list of members, once parsed, over the archive's size.
 const GROWTH: usize = 10;
 /// A member may be this many times the archive. A table of wide, empty columns comes near it.
-const MOST_GROWTH: u64 = 500;
+pub const MOST_GROWTH: u64 = 500;
 
 pub struct Archive<'a> {
     zip: zip::ZipArchive<Cursor<&'a [u8]>>,

@@ -11,7 +11,9 @@ pub const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 
 /// Stands for a value that is there and cannot be read, which must not pass for a blank.
 pub const UNREADABLE: &str = "(binary data)";
-pub const NO_LAYER: &str = "expected an .osm.pbf, a GeoPackage, a Shapefile (.shp or .zip), GeoJSON, KML, or a sheet with a column of WKT";
+pub const NO_LAYER: &str = "expected an .osm.pbf, a GeoPackage, a Shapefile (.shp or .zip), GeoJSON, GeoParquet, FlatGeobuf, KML, or a sheet with a column of WKT";
+/// For a format that no well-kept library reads, such as Esri's File Geodatabase.
+pub const CONVERT: &str = "GDAL converts any other format: `ogr2ogr -f GPKG layers.gpkg FILE`";
 
 /// An input file. Its format is told from its content, and its name is for error messages.
 #[derive(Clone, Copy)]

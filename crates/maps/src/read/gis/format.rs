@@ -8,12 +8,16 @@ use crate::{Budget, ImportError};
 
 const HEAD_BYTES: usize = 200;
 pub const GZIP: &[u8] = b"\x1f\x8b";
+/// Begins each feature of a GeoJSON text sequence.
+pub const RECORD: u8 = 0x1e;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Format {
+    FlatGeobuf,
     GeoJson,
     GeoPackage,
     Osm,
+    Parquet,
     Shapefile,
     Zip,
     Xml,
@@ -27,10 +31,12 @@ impl Format {
         let text = text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(text).trim_ascii_start();
         let signs = [
             (Self::GeoPackage, bytes.starts_with(b"SQLite format 3\0")),
+            (Self::FlatGeobuf, bytes.starts_with(b"fgb\x03fgb")),
+            (Self::Parquet, bytes.starts_with(b"PAR1") && bytes.get(4).is_some_and(u8::is_ascii_control)),
             (Self::Osm, bytes.get(6..15) == Some(b"OSMHeader")),
             (Self::Shapefile, bytes.starts_with(&[0, 0, 0x27, 0x0a])),
             (Self::Zip, bytes.starts_with(b"PK\x03\x04")),
-            (Self::GeoJson, text.starts_with(b"{")),
+            (Self::GeoJson, text.starts_with(b"{") || text.starts_with(&[RECORD, b'{'])),
             (
                 Self::Xml,
                 ["<?xml", "<osm", "<kml", "<!--"].iter().any(|head| text.starts_with(head.as_bytes())),

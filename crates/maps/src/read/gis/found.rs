@@ -65,6 +65,11 @@ impl Found<'_> {
         }
     }
 
+    /// The same, if it has no name but the file's.
+    pub(super) fn choose_file(&self, name: &str) -> Result<(), Fault> {
+        self.choose_all(&std::path::Path::new(name).file_stem().unwrap_or_default().to_string_lossy())
+    }
+
     pub(super) fn add(&mut self, feature: Feature) -> Result<(), Fault> {
         let parts = feature.geometry.iter().flatten().flat_map(|geometry| &geometry.parts);
         let size: usize = parts.map(|part| BYTES_PER_FEATURE + BYTES_PER_POSITION * part.len()).sum();

@@ -3,6 +3,7 @@
 use super::attributes::Fields;
 use super::crs::epsg;
 use super::dataset::{BYTE_ORDER_MARK, Fault, Feature, Source};
+use super::format::RECORD;
 use super::found::Found;
 use super::geometry::{Geometry, Shape, wind};
 use super::purpose::Purpose;
@@ -18,7 +19,7 @@ use serde_json::value::RawValue;
 const LIST_GROWTH: usize = 16;
 const FEATURE_GROWTH: usize = 100;
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct Object<'a> {
     #[serde(borrow)]
     features: Option<Vec<&'a RawValue>>,
@@ -62,10 +63,11 @@ struct Unparsed<'a> {
     #[serde(borrow)]
     geometry: Option<&'a RawValue>,
     properties: Option<Fields>,
+    /// A line of a sequence may be a bare shape.
+    coordinates: Option<serde::de::IgnoredAny>,
 }
 
 pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fault> {
-    let stem = std::path::Path::new(name).file_stem().and_then(|stem| stem.to_str()).unwrap_or_default();
     if utf_16(bytes).is_some() {
         Err("it is in UTF-16, which GeoJSON may not be; save it as UTF-8")?;
     }
@@ -73,20 +75,34 @@ pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fau
     let bytes = &bytes[..length_of_text(bytes)];
     found.budget.borrow(LIST_GROWTH * 2 * memchr::memchr_iter(b',', bytes).count())?;
     let not_geojson = |error| format!("not a GeoJSON FeatureCollection: {error}");
-    let mut objects = serde_json::Deserializer::from_slice(bytes).into_iter::<Object>();
-    let object = objects.next().ok_or("it is empty")?.map_err(not_geojson)?;
-    if objects.next().transpose().map_err(not_geojson)?.is_some() {
-        Err(
-            "it is a sequence of objects, such as a feature on each line; `ogr2ogr` makes one FeatureCollection of it",
-        )?;
+    let mut rest = bytes;
+    let mut object: Object = next_of(&mut rest).ok_or("it is empty")?.map_err(not_geojson)?;
+    if rest.iter().any(|byte| !byte.is_ascii_whitespace()) {
+        let mut rest = bytes;
+        let features = std::iter::from_fn(|| next_of(&mut rest)).zip(1..);
+        let features = features
+            .map(|(text, number)| text.map_err(|error| format!("feature {number} is not JSON: {error}")));
+        if object.features.is_some() {
+            Err("more follows its FeatureCollection; give each collection as a file of its own")?;
+        }
+        object = Object { features: Some(features.collect::<Result<_, _>>()?), ..Object::default() };
     }
-    found.choose_all(&object.name.map_or_else(|| stem.to_owned(), Fields::plain))?;
+    object.name.map_or_else(|| found.choose_file(name), |own| found.choose_all(&Fields::plain(own)))?;
     // By RFC 7946 it is in WGS 84.
     found.stated = if object.geographic.is_some() { Stated::Always84 } else { Stated::Usually84 };
     match add_features(bytes, object, found)? {
         Some(stated) => found.set_crs(Some(stated.parse())),
         None => Ok(()),
     }
+}
+
+/// Takes one of the values that follow each other, as on a line each.
+fn next_of<'a, T: Deserialize<'a>>(text: &mut &'a [u8]) -> Option<serde_json::Result<T>> {
+    *text = &text[text.iter().position(|byte| *byte != RECORD && !byte.is_ascii_whitespace())?..];
+    let mut values = serde_json::Deserializer::from_slice(text).into_iter();
+    let value = values.next();
+    *text = &text[values.byte_offset()..];
+    value
 }
 
 /// PostGIS names it in each shape.
@@ -119,7 +135,11 @@ fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<Optio
     budget.spend(LIST_GROWTH * features.capacity())?;
     let parse = |text: &&RawValue, budget: &Budget| {
         budget.borrow(FEATURE_GROWTH * text.get().len())?;
-        Ok((feature(0, purpose, serde_json::from_str(text.get())), own_system(text.get())))
+        let parsed = serde_json::from_str(text.get()).map(|own: Unparsed| Unparsed {
+            geometry: own.geometry.or(own.coordinates.map(|_| *text)),
+            ..own
+        });
+        Ok((feature(0, purpose, parsed), own_system(text.get())))
     };
     let mut first = None;
     for (parsed, number) in budget.map_spending(&features, parse).zip(1..) {
@@ -148,7 +168,7 @@ pub fn facts(bytes: &[u8], names: &[&str]) -> Option<Fields> {
 
 fn feature(number: i64, purpose: Purpose, parsed: serde_json::Result<Unparsed>) -> Feature {
     let fault = parsed.as_ref().err().map(ToString::to_string);
-    let Unparsed { id, geometry, properties } = parsed.unwrap_or_default();
+    let Unparsed { id, geometry, properties, .. } = parsed.unwrap_or_default();
     let geometry = geometry.map(|text| {
         let geometry: geojson::Geometry =
             serde_json::from_str(text.get()).map_err(|error| error.to_string())?;

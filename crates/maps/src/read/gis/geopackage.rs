@@ -99,6 +99,13 @@ pub fn facts(bytes: &[u8], names: &[&str]) -> Result<Fields, Fault> {
     Ok(facts)
 }
 
+/// The names of those with shapes.
+pub fn layers(bytes: &[u8], path: Option<&Path>) -> Result<Vec<String>, Fault> {
+    let database = open(bytes, path)?;
+    let mut query = database.prepare("SELECT table_name FROM gpkg_geometry_columns")?;
+    Ok(query.query_map([], |row| row.get(0))?.take(MOST_LAYERS).collect::<Result<_, _>>()?)
+}
+
 /// Whether any layer has a plan's sites, by its name or by its points. If that cannot be told, reading it will say why.
 pub fn has_sites(bytes: &[u8]) -> bool {
     let any = "SELECT count(*) > 0 FROM gpkg_geometry_columns \

@@ -3,7 +3,7 @@
 use super::archive::Archive;
 use super::attributes::Fields;
 use super::crs::Crs;
-use super::dataset::{Contents, Dataset, Fault, Feature, NO_LAYER, Source};
+use super::dataset::{CONVERT, Contents, Dataset, Fault, Feature, NO_LAYER, Source};
 use super::exports::{GDAL_LINES, GEOFABRIK_ROADS, closed_way, is_closed_road};
 use super::format::{Format, GZIP, is_sheet};
 use super::found::Found;
@@ -11,7 +11,7 @@ use super::geometry::{Geometry, Shape};
 use super::osm::{self, RAILS, WATERS};
 use super::purpose::Purpose;
 use super::system::Stated;
-use super::{folders, geojson, geopackage, kml, shapefile, wkt};
+use super::{flatgeobuf, folders, geojson, geopackage, geoparquet, kml, shapefile, wkt};
 use crate::error::{all_or_faults, quote_all};
 
 use crate::hashing::HashSet;
@@ -100,13 +100,15 @@ impl<'a> Reader<'a> {
             let sheet = Sheet::read(self.account(dataset.file), bytes, dataset.layer, expected, self.budget);
             // Any file passes for a damaged sheet. Only one with shapes is worth mending.
             let is_other = || Format::of(bytes).is_none() && !wkt::is_mentioned(bytes);
-            let no_layer = || ImportError::in_file(name, NO_LAYER);
+            let no_layer = || ImportError::in_file(name, format!("{NO_LAYER}. {CONVERT}"));
             let sheet = sheet.map_err(|fault| if is_other() { no_layer() } else { fault })?;
             return self.sheet(dataset, &sheet, purpose)?.ok_or_else(no_layer);
         }
         self.fill(dataset, chosen, purpose, |found| match Format::of(bytes) {
             Some(Format::GeoJson) => geojson::read(dataset.file, found).map(|()| Unit::Feature),
             Some(Format::GeoPackage) => geopackage::read(bytes, dataset.path, found).map(|()| Unit::Feature),
+            Some(Format::Parquet) => geoparquet::read(name, bytes, found).map(|()| Unit::Feature),
+            Some(Format::FlatGeobuf) => flatgeobuf::read(name, bytes, found).map(|()| Unit::Feature),
             Some(Format::Osm) => osm::read(bytes, found).map(|()| Unit::Feature),
             Some(Format::Shapefile) => {
                 shapefile::read(dataset.file, &dataset.companions, found).map(|()| Unit::Feature)
@@ -116,6 +118,7 @@ impl<'a> Reader<'a> {
                     shapefile::read_zipped(archive, found).map(|()| Unit::Feature)
                 }
                 archive if archive.has("kml") => kml::read_zipped(archive, found).map(|()| Unit::Placemark),
+                archive if archive.has("gdbtable") => Err(format!("it is a File Geodatabase. {CONVERT}"))?,
                 archive => {
                     let advice = "unpack it first, or save a spreadsheet as .xlsx";
                     Err(format!(
@@ -246,6 +249,7 @@ fn strays(features: &mut Vec<Feature>, purpose: Purpose, unit: &str) -> BTreeMap
 pub fn facts(bytes: &[u8], names: &[&str]) -> Fields {
     match Format::of(bytes) {
         Some(Format::GeoJson) => geojson::facts(bytes, names),
+        Some(Format::Parquet) => geoparquet::facts(bytes, names),
         Some(Format::GeoPackage) => geopackage::facts(bytes, names).ok(),
         _ => None,
     }
@@ -263,7 +267,7 @@ pub fn is_one_layer(dataset: &Dataset) -> bool {
 /// Of a file of cables: whether it is a fault if no sites can be read from it.
 pub fn must_hold_sites(dataset: &Dataset) -> bool {
     match Format::of(dataset.file.bytes) {
-        Some(Format::GeoJson) => true,
+        Some(Format::GeoJson | Format::Parquet) => true,
         Some(Format::GeoPackage) => dataset.layer.is_none() && geopackage::has_sites(dataset.file.bytes),
         _ => false,
     }

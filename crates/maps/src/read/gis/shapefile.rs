@@ -22,8 +22,23 @@ pub fn read_zipped(mut archive: Archive, found: &mut Found) -> Result<(), Fault>
     let names = archive.names.clone();
     let members = names.iter().map(|name| stem_and_extension(name));
     let stems: Vec<_> = members.filter(|(_, extension)| extension == "shp").map(|(stem, _)| stem).collect();
-    let layers: Vec<_> = stems.iter().filter_map(|stem| stem.rsplit('/').next()).map(str::to_owned).collect();
-    let chosen = stems[found.choose(&layers)?];
+    let mut layers: Vec<_> =
+        stems.iter().filter_map(|stem| stem.rsplit('/').next()).map(str::to_owned).collect();
+    // Tiles may differ only in their folders.
+    let by_folder = stems.iter().position(|&stem| Some(stem) == found.layer && stem.contains('/'));
+    let is_unique = |place: &usize| layers.iter().filter(|own| **own == layers[*place]).count() == 1;
+    let place = match by_folder {
+        Some(place) if is_unique(&place) => Ok(place),
+        Some(place) => {
+            layers[place] = stems[place].into();
+            Ok(place)
+        }
+        None => found
+            .choose(&layers)
+            .map_err(|fault| format!("{fault}. Of roads or sites, FILE:A,B or FILE:*Link takes several")),
+    }?;
+    let chosen = stems[place];
+    found.chosen.get_or_init(|| layers[place].clone());
     found.layers = layers;
     let mut files = Vec::new();
     for extension in ["shp", "dbf", "shx", "prj", "cpg"] {

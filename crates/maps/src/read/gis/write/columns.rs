@@ -46,7 +46,12 @@ pub struct Columns<'a> {
 
 impl<'a> Columns<'a> {
     pub fn of(layer: &'a Layer) -> Self {
-        let mut names: IndexMap<_, _, Hasher> = layer.columns.iter().map(|&name| (name, None)).collect();
+        Self::of_all(&[layer])
+    }
+
+    pub fn of_all(layers: &[&'a Layer]) -> Self {
+        let mut names: IndexMap<_, _, Hasher> =
+            layers.iter().flat_map(|layer| layer.columns).map(|&name| (name, None)).collect();
         let mut has_others = false;
         let types = |rows: &'a [Row]| {
             let mut types = IndexMap::<_, Type, Hasher>::default();
@@ -56,7 +61,7 @@ impl<'a> Columns<'a> {
             }
             types
         };
-        for (name, own) in in_chunks(&layer.rows, types).flatten() {
+        for (name, own) in layers.iter().flat_map(|layer| in_chunks(&layer.rows, types)).flatten() {
             if names.len() < MOST_COLUMNS || names.contains_key(name) {
                 let kind = names.entry(name).or_default();
                 *kind = (*kind).max(Some(own));

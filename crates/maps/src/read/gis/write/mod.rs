@@ -3,15 +3,19 @@
 mod columns;
 mod geojson;
 mod geopackage;
+mod geoparquet;
 mod layer;
 mod ours;
 mod pages;
 mod rtree;
+mod shapefiles;
 mod sheets;
 
 pub use geojson::geojson;
 pub use geopackage::geopackage;
+pub use geoparquet::geoparquet;
 pub use layer::{Layer, Row};
 pub use ours::what_else_is_in;
+pub use shapefiles::shapefiles;
 pub(crate) use sheets::defuse_formula;
 pub use sheets::{csv, xlsx};

@@ -1,17 +1,18 @@
 //! Whether a file holds only what we wrote, and so can be written again with no loss.
 
 use super::geopackage::LAST_CHANGE;
+use super::geoparquet::WRITER;
+use super::shapefiles::COMMENT;
 use crate::error::quote_all;
 use crate::read::gis::format::Format;
 use crate::read::sheet::columns::{LATITUDE, SHAPE, X};
+use parquet::file::metadata::ParquetMetaDataReader;
 use rusqlite::{Connection, OpenFlags};
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
 const HEAD_BYTES: u64 = 1 << 16;
-/// Of an archive.
-pub const COMMENT: &str = "gridwise";
 
 /// What a user would lose with it, in words: a layer, a workbook, or a sheet of places or tariffs, that we did not write or that
 /// has been edited since. Any other file is overwritten, as by any command.
@@ -24,6 +25,10 @@ pub fn what_else_is_in(path: &Path) -> Option<String> {
         Some(Format::GeoJson) => (is_foreign_geojson(&text), "a layer"),
         Some(Format::Zip) => (!is_our_archive(path), "a workbook or an archive"),
         Some(Format::Xml) => (text.contains("<kml") || text.contains("<osm"), "a layer"),
+        Some(Format::Parquet) => {
+            let metadata = ParquetMetaDataReader::new().parse_and_finish(&File::open(path).ok()?);
+            (!metadata.is_ok_and(|own| own.file_metadata().created_by() == Some(WRITER)), "a layer")
+        }
         Some(_) => (true, "a layer"),
         None => (is_foreign_sheet(&text), "a sheet"),
     };
