@@ -7,6 +7,7 @@ use maps::Budget;
 use maps::gis::{Dataset, Format, Source};
 use maps::plan::{Drawing, Figures};
 use peer::loader::Loaded;
+use rayon::prelude::*;
 use serde_json::value::RawValue;
 use std::path::{Path, PathBuf};
 use steiner::format::Amount;
@@ -155,7 +156,8 @@ impl Opened {
 pub fn fits(answer: &Answer, input: &Input) -> bool {
     let Loaded::Steiner(instance) = &input.loaded else { return false };
     let edge = |(from, to, cost): &api::Edge| Some((*from, *to, Amount::parse(cost.as_str())?));
-    let edges = answer.edges.as_ref().and_then(|edges| edges.iter().map(edge).collect::<Option<Vec<_>>>());
+    let edges =
+        answer.edges.as_ref().and_then(|edges| edges.par_iter().map(edge).collect::<Option<Vec<_>>>());
     let cost = answer.cost.as_ref().and_then(|cost| Amount::parse(cost.as_str()));
     answer.instance.as_ref().is_none_or(|hash| hash == instance.hash())
         && match edges.zip(cost) {

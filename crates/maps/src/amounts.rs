@@ -22,10 +22,7 @@ pub fn apportion(shares: Vec<f64>, total: Amount) -> Vec<Amount> {
         let due = Amount::parse(&format!("{sum:.places$}")).filter(|_| sum < most && Some(number) < last);
         due.map_or_else(|| total.clone(), |due| due.min(total.clone()))
     };
-    let pay = |number: usize| {
-        Amount::parse(&due(number).change_from(&number.checked_sub(1).map(due).unwrap_or_default()))
-            .unwrap_or_default()
-    };
+    let pay = |number: usize| due(number).minus(&number.checked_sub(1).map(due).unwrap_or_default());
     (0..sums.len()).into_par_iter().with_min_len(LEAST_PER_THREAD).map(pay).collect()
 }
 
@@ -34,5 +31,5 @@ pub(crate) fn decimal(amount: &Amount) -> Option<Decimal> {
 }
 
 pub(crate) fn float(amount: &Amount) -> f64 {
-    amount.to_string().parse().unwrap_or(0.0)
+    amount.float()
 }

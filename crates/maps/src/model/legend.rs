@@ -37,7 +37,7 @@ pub enum Entry {
     /// An edge's place in the file, counted from 1, and the points that it passes between its ends.
     Bends(usize, Vec<Position>),
     Stretch(Stretch),
-    Site(Site),
+    Site(Box<Site>),
     /// The vertices at which a drop ends in place of its site. See [`super::tips`].
     Tips(Vec<usize>),
     /// A vertex that only holds the plan to the roads.
@@ -64,9 +64,8 @@ impl Entry {
     /// With its id and its name.
     pub fn named_vertex(&self) -> Option<(u32, &str, &str)> {
         match self {
-            Self::Town(vertex, id, name) | Self::Site(Site { vertex: Some(vertex), id, name, .. }) => {
-                Some((*vertex, id, name))
-            }
+            Self::Town(vertex, id, name) => Some((*vertex, id, name)),
+            Self::Site(site) => Some((site.vertex?, &site.id, &site.name)),
             _ => None,
         }
     }

@@ -161,13 +161,15 @@ impl Survey {
             spares_buildings,
             notes: own_notes,
         };
-        let head = [Entry::Geographic]
-            .into_iter()
-            .chain(notes.iter().chain(&warnings).cloned().map(Entry::Note))
-            .chain(sites.into_iter().map(Entry::Site))
-            .chain(report.findings.into_iter().map(Entry::Finding))
-            .chain([Entry::Recipe(recipe.into())]);
-        draft.legend = head.chain(draft.legend).collect();
+        let mut legend = vec![Entry::Geographic];
+        legend.reserve_exact(
+            notes.len() + warnings.len() + sites.len() + report.findings.len() + 1 + draft.legend.len(),
+        );
+        legend.extend(notes.iter().chain(&warnings).cloned().map(Entry::Note));
+        legend.par_extend(sites.into_par_iter().map(|site| Entry::Site(site.into())));
+        legend.extend(report.findings.into_iter().map(Entry::Finding).chain([Entry::Recipe(recipe.into())]));
+        legend.par_extend(std::mem::take(&mut draft.legend));
+        draft.legend = legend;
         Ok(Drafted { draft, remarks: [vec![summary], notes].concat(), warnings })
     }
 }

@@ -47,6 +47,8 @@ pub struct Atlas {
     pub(super) banned: Vec<Vec<Position>>,
     pub(super) buildings: Buildings,
     pub(super) stretches: Vec<Stretch>,
+    /// For each edge, how many of those begin at it or before it. A search would miss the cache twenty times.
+    pub(super) stretches_up_to: Vec<u32>,
     pub(super) bends: HashMap<usize, Vec<Position>>,
     /// Each [tip](crate::model::tips), with its own site.
     pub(super) tips: HashMap<u32, u32>,
@@ -130,9 +132,12 @@ impl Atlas {
     pub(super) fn as_built(&self, found: Vec<Laid>) -> Vec<Laid> {
         let forced: HashSet<_> = self.forced.values().collect();
         let fees = site::fees(&self.sites);
+        if forced.is_empty() && fees.is_empty() {
+            return found;
+        }
         let built = |Laid { edge, ends, mut cost, closes_a_ring, is_idle }| {
             if let Some(fee) = fees.get(&ends[0]) {
-                cost = Amount::parse(&cost.change_from(fee)).unwrap_or_default();
+                cost = cost.minus(fee);
             }
             let edge = self.forced.get(&edge).copied().or((!forced.contains(&edge)).then_some(edge))?;
             Some(Laid { edge, ends: self.ends(edge)?, cost, closes_a_ring, is_idle })
@@ -161,7 +166,7 @@ impl Atlas {
     }
 
     pub(super) fn place_of_stretch(&self, edge: usize) -> Option<usize> {
-        let place = self.stretches.partition_point(|stretch| stretch.0.0 <= edge).checked_sub(1)?;
+        let place = self.stretches_up_to.get(edge).or(self.stretches_up_to.last())?.checked_sub(1)? as usize;
         let (first, count) = self.stretches[place].0;
         (edge - first < count).then_some(place)
     }
@@ -172,9 +177,12 @@ impl Atlas {
             return Vec::new();
         };
         let from = self.buildings.start(ends[0], [from, to]);
-        let mut bends = self.bends.get(&edge).cloned().unwrap_or_default();
-        bends.retain(|bend| ![from, to].contains(bend));
-        [vec![from], bends, vec![to]].concat()
+        let bends = self.bends.get(&edge).map_or(&[][..], |bends| bends);
+        let mut polyline = Vec::with_capacity(bends.len() + 2);
+        polyline.push(from);
+        polyline.extend(bends.iter().filter(|bend| ![from, to].contains(bend)));
+        polyline.push(to);
+        polyline
     }
 
     /// The same, as it runs towards one of its ends.

@@ -4,6 +4,7 @@
 use super::columns::{WAS_SERVED, fee, to_centimetres};
 use super::items::{Item, Subtotal, amount};
 use crate::amounts::{decimal, float};
+use crate::hashing::Hasher;
 use crate::parallel::{in_chunks, in_order};
 use crate::read::gis::write::Layer;
 use crate::read::gis::write::Row;
@@ -43,7 +44,7 @@ pub struct Bill {
     pub(super) fees: Part,
     /// What is spent, and on how many.
     pub(super) total: Part,
-    by_exchange: IndexMap<String, Part>,
+    by_exchange: IndexMap<String, Part, Hasher>,
     by_phase: BTreeMap<usize, Part>,
     /// All that went in, but for exchanges, and towns that are only there to be passed through.
     pub(super) wanted: Count,
@@ -96,7 +97,7 @@ struct Account {
 struct Cables {
     items: BTreeMap<Heading, Subtotal>,
     total: Subtotal,
-    by_exchange: IndexMap<String, Subtotal>,
+    by_exchange: IndexMap<String, Subtotal, Hasher>,
     by_phase: BTreeMap<usize, Subtotal>,
 }
 
@@ -115,7 +116,7 @@ impl Cables {
         let mut cables = Self::default();
         for Row { fields, .. } in rows {
             let heading = Heading {
-                exists: fields.text(&["status"]).as_deref() == Some("existing"),
+                exists: fields.cell("status").as_deref() == Some("existing"),
                 class: class(fields),
                 structure: structure(fields),
                 row: whole(fields, "tariff_row"),
@@ -135,7 +136,7 @@ impl Customer {
     /// `None` for a town that is only there to be passed through.
     fn of(Row { fields: site, .. }: &Row) -> Option<Self> {
         // The towns of a plan from before 0.3 have no status.
-        let status = site.text(&["status"]).or((site.flag("connected") == Some(true)).then(|| SERVED.into()));
+        let status = site.cell("status").or((site.flag("connected") == Some(true)).then(|| SERVED.into()));
         (site.flag("serve") != Some(false)).then(|| Self {
             status: [SERVED, DOES_NOT_PAY, LEFT_OUT, UNPLANNED]
                 .into_iter()
@@ -173,7 +174,7 @@ impl Part {
 }
 
 fn whole(fields: &Fields, name: &str) -> Option<usize> {
-    fields.text(&[name])?.parse::<f64>().ok().map(|number| number as u32 as usize)
+    fields.cell(name)?.parse::<f64>().ok().map(|number| number as u32 as usize)
 }
 
 /// Of a site. In a plan from before 0.4 each is one.

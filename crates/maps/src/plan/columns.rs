@@ -73,11 +73,12 @@ pub fn with_its_sites(fields: Fields, attributes: &Fields) -> Fields {
 pub fn with_its_roads(fields: Fields, attributes: &Fields, is_new: bool) -> Fields {
     let is_ours = |name: &str| is_among(name, CABLE_COLUMNS) || (is_new && progress::is_for_notes(name));
     let own = apart(attributes, ROAD_PREFIX, is_ours);
-    with_all(fields.with(OF_ROAD, progress::list(own.iter().map(|own| own.0))), &own)
+    with_all(fields.with(OF_ROAD, progress::list(own.unparsed().map(|own| own.0))), &own)
 }
 
-pub fn with_all(fields: Fields, more: &Fields) -> Fields {
-    more.iter().fold(fields, |fields, (name, value)| fields.with(name, value))
+pub fn with_all(mut fields: Fields, more: &Fields) -> Fields {
+    fields.extend(more);
+    fields
 }
 
 fn is_among(name: &str, ours: &[&str]) -> bool {
@@ -94,6 +95,9 @@ fn apart(attributes: &Fields, prefix: &str, is_ours: impl Fn(&str) -> bool) -> F
         }
         is_ours(name)
     };
+    if !attributes.unparsed().any(|(name, json)| is_taken(name) || json == "null") {
+        return attributes.clone();
+    }
     attributes.iter().fold(Fields::default(), |all, (name, value)| match is_taken(name) {
         true => all.with(&format!("{prefix}{name}"), value),
         false => all.with(name, value),

@@ -52,8 +52,8 @@ impl Atlas {
 
     /// The edges that are laid, and the vertices of the sites that are not served.
     pub(super) fn as_served(&self, found: Vec<Laid>, edges: &[api::Edge]) -> (Vec<Laid>, HashSet<u32>) {
-        let (unlaid, laid): (Vec<_>, _) =
-            self.as_built(found).into_iter().partition(|laid| self.forgone.contains(&laid.edge));
+        let mut laid = self.as_built(found);
+        let unlaid = Vec::from_iter(laid.extract_if(.., |laid| self.forgone.contains(&laid.edge)));
         let unpaying = self.instance.forgone(edges).into_iter().map(|(site, _)| site);
         let forgone = unlaid.iter().map(|laid| laid.ends[0]).chain(unpaying).collect();
         let stops = self.stops(&|vertex| status(vertex, Some(&forgone)));
@@ -78,7 +78,8 @@ impl Atlas {
 
     fn plan_with_head(&self, answer: &Answer, names_the_instance: bool) -> Plan {
         let found = self.find(answer.edges.as_deref().unwrap_or_default());
-        let tree = answer.edges.as_ref().map(|_| tree::write(found.iter().map(|laid| laid.edge).collect()));
+        let tree =
+            answer.edges.as_ref().map(|_| tree::write(found.par_iter().map(|laid| laid.edge).collect()));
         let edges = answer.edges.as_deref();
         let (laid, forgone) = self.as_served(found, edges.unwrap_or_default());
         let mut head = Fields::default()

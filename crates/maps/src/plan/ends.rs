@@ -1,7 +1,7 @@
 //! What the ends of a plan's cables are called, and whose each drop is.
 
 use super::atlas::{Atlas, Laid};
-use super::feed::Feed;
+use super::feed::{Feed, Node};
 use crate::earth;
 use crate::join::TOUCH_METRES;
 use crate::model::legend::Stretch;
@@ -26,8 +26,23 @@ fn is_drop(stretch: &Stretch) -> bool {
 }
 
 impl Ends {
+    /// For each vertex of the instance's graph, whether a road passes it, or cable that is no drop.
+    pub fn trunk(atlas: &Atlas) -> Vec<bool> {
+        let graph = atlas.instance.graph();
+        let mut is_on_it = vec![false; graph.vertex_count()];
+        let edges =
+            (1..=graph.edges().len()).filter(|&edge| atlas.stretch(edge).is_some_and(|own| !is_drop(own)));
+        edges.flat_map(|edge| atlas.vertices(edge)).for_each(|end| is_on_it[end as usize] = true);
+        is_on_it
+    }
+
     /// `drawn` are the nodes that a cable leads to.
-    pub fn new<'a>(atlas: &Atlas, feed: &Feed, drawn: impl Iterator<Item = &'a usize>) -> Self {
+    pub fn new<'a>(
+        atlas: &Atlas,
+        feed: &Feed,
+        trunk: &[bool],
+        drawn: impl Iterator<Item = &'a usize>,
+    ) -> Self {
         let (nodes, mut is_drawn) = (&feed.nodes, vec![false; feed.nodes.len()]);
         drawn.for_each(|&node| is_drawn[node] = true);
         let (mut first, mut stop) = (Vec::from_iter(0..nodes.len()), vec![None; nodes.len()]);
@@ -52,14 +67,11 @@ impl Ends {
                 nearest[parent] = nearest[parent].into_iter().chain(nearest[number]).min();
             }
         }
-        let mut is_on_trunk = vec![false; nodes.len()];
-        for (_, ends) in
-            atlas.edges().filter(|&(edge, _)| atlas.stretch(edge).is_some_and(|own| !is_drop(own)))
-        {
-            ends.into_iter()
-                .filter_map(|vertex| feed.node_at(vertex))
-                .for_each(|node| is_on_trunk[node] = true);
-        }
+        let is_on_trunk = |(number, node): (usize, &Node)| {
+            atlas.instance.vertex_of(node.vertex).is_some_and(|own| trunk[own as usize])
+                && feed.node_at(node.vertex) == Some(number)
+        };
+        let mut is_on_trunk = Vec::from_iter(nodes.iter().enumerate().map(is_on_trunk));
         // A new drop may meet another, or a built one, on a road that has since been banned.
         let mut is_foot = vec![false; nodes.len()];
         let of = |role| {

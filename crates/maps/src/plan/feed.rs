@@ -10,7 +10,10 @@ use steiner::Instance;
 use steiner::format::Amount;
 
 /// A site or a town, as the tree sees it.
+#[derive(Clone, Copy)]
 pub struct Stop<'a> {
+    /// Its place among all.
+    pub row: usize,
     pub id: &'a str,
     /// `None` unless it is served.
     pub vertex: Option<u32>,
@@ -45,7 +48,9 @@ pub struct Feed<'a> {
     /// Each comes after its parent. Where forced routes close a ring, the last edge has a node of its own, with nothing beyond.
     pub nodes: Vec<Node>,
     instance: &'a Instance,
-    /// For each vertex of the instance's graph.
+    /// If it is only a [part](super::parts) of a plan.
+    slots: Option<&'a [u32]>,
+    /// For each vertex of the instance's graph, or for each slot.
     node_of: Vec<u32>,
 }
 
@@ -61,11 +66,14 @@ pub struct Incidence {
 impl Incidence {
     pub fn of(instance: &Instance, edges: impl Iterator<Item = usize>) -> Self {
         let graph = instance.graph();
-        let vertices = edges.flat_map(|edge| graph.edges()[edge - 1].ends);
-        let (mut firsts, mut ends) =
-            (vec![NONE; graph.vertex_count()], Vec::from_iter(vertices.map(|at| (at, NONE))));
+        Self::by_slots(edges.flat_map(|edge| graph.edges()[edge - 1].ends), graph.vertex_count(), |own| own)
+    }
+
+    /// It is asked for a vertex's edges by its `slot`, of which there are so many.
+    fn by_slots(vertices: impl Iterator<Item = u32>, count: usize, slot: impl Fn(u32) -> u32) -> Self {
+        let (mut firsts, mut ends) = (vec![NONE; count], Vec::from_iter(vertices.map(|at| (at, NONE))));
         for (end, (vertex, next)) in ends.iter_mut().enumerate().rev() {
-            *next = std::mem::replace(&mut firsts[*vertex as usize], end as u32);
+            *next = std::mem::replace(&mut firsts[slot(*vertex) as usize], end as u32);
         }
         Self { firsts, ends }
     }
@@ -81,7 +89,17 @@ impl Incidence {
 
 impl<'a> Feed<'a> {
     pub fn new(atlas: &'a Atlas, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
-        let mut feed = Self::without_metres(&atlas.instance, laid, stops);
+        Self::of_part(atlas, laid, stops, None)
+    }
+
+    /// `slots` are those of all parts, and how many are this one's. It can be asked only about its own vertices.
+    pub fn of_part(
+        atlas: &'a Atlas,
+        laid: &'a [Laid],
+        stops: &'a [Stop<'a>],
+        slots: Option<(&'a [u32], usize)>,
+    ) -> Self {
+        let mut feed = Self::grown(&atlas.instance, laid, stops, slots);
         if let Some(spot) = on_the_cable(atlas, &feed) {
             feed.grow(vec![spot]);
         }
@@ -99,17 +117,37 @@ impl<'a> Feed<'a> {
     }
 
     pub fn without_metres(instance: &'a Instance, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
+        Self::grown(instance, laid, stops, None)
+    }
+
+    fn grown(
+        instance: &'a Instance,
+        laid: &'a [Laid],
+        stops: &'a [Stop<'a>],
+        slots: Option<(&'a [u32], usize)>,
+    ) -> Self {
         let roots = Vec::from_iter(stops.iter().filter(|stop| stop.is_source).filter_map(|stop| stop.vertex));
         let nodes = Vec::with_capacity(laid.len() + roots.len().max(1));
-        let mut feed =
-            Self { laid, stops, nodes, instance, node_of: vec![NONE; instance.graph().vertex_count()] };
+        let node_of = vec![NONE; slots.map_or(instance.graph().vertex_count(), |own| own.1)];
+        let mut feed = Self { laid, stops, nodes, instance, slots: slots.map(|own| own.0), node_of };
         feed.grow(roots);
         feed
     }
 
+    /// Of a vertex of the instance's graph.
+    fn slot(&self, vertex: u32) -> u32 {
+        self.slots.map_or(vertex, |slots| slots[vertex as usize])
+    }
+
+    /// The same, by its number in the file.
+    fn slot_at(&self, vertex: u32) -> Option<u32> {
+        Some(self.slot(self.instance.vertex_of(vertex)?))
+    }
+
     fn grow(&mut self, mut roots: Vec<u32>) {
         let laid = self.laid;
-        let incidence = Incidence::of(self.instance, laid.iter().map(|laid| laid.edge));
+        let vertices = laid.iter().flat_map(|laid| self.instance.graph().edges()[laid.edge - 1].ends);
+        let incidence = Incidence::by_slots(vertices, self.node_of.len(), |own| self.slot(own));
         if roots.is_empty() {
             self.walk(&[], &incidence);
             roots.extend(self.median());
@@ -135,11 +173,10 @@ impl<'a> Feed<'a> {
                 self.add_root(other);
                 continue;
             };
-            for (edge, beyond) in
-                instance.vertex_of(vertex).into_iter().flat_map(|own| incidence.edges_at(own))
-            {
+            for (edge, beyond) in self.slot_at(vertex).into_iter().flat_map(|own| incidence.edges_at(own)) {
                 if !std::mem::replace(&mut is_used[edge], true) {
-                    let first = &mut self.node_of[beyond as usize];
+                    let slot = self.slot(beyond);
+                    let first = &mut self.node_of[slot as usize];
                     *first = (*first).min(self.nodes.len() as u32);
                     let vertex = instance.number_of(beyond);
                     self.nodes.push(Node { vertex, parent: Some((next, edge)), root, ..Node::default() });
@@ -156,7 +193,7 @@ impl<'a> Feed<'a> {
     }
 
     fn add_root(&mut self, vertex: u32) {
-        if let Some(own) = self.instance.vertex_of(vertex).filter(|&own| self.node_of[own as usize] == NONE) {
+        if let Some(own) = self.slot_at(vertex).filter(|&own| self.node_of[own as usize] == NONE) {
             self.node_of[own as usize] = self.nodes.len() as u32;
             self.nodes.push(Node { vertex, root: self.nodes.len(), ..Node::default() });
         }
@@ -192,7 +229,7 @@ impl<'a> Feed<'a> {
     }
 
     pub fn node_at(&self, vertex: u32) -> Option<usize> {
-        let node = self.node_of[self.instance.vertex_of(vertex)? as usize];
+        let node = self.node_of[self.slot_at(vertex)? as usize];
         (node != NONE).then_some(node as usize)
     }
 

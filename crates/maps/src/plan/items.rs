@@ -18,7 +18,7 @@ pub struct Subtotal {
 
 impl Item {
     pub fn of(cable: &Fields) -> Self {
-        let number = |name| cable.text(&[name]).and_then(|text| text.parse::<f64>().ok());
+        let number = |name| cable.cell(name).and_then(|text| text.parse::<f64>().ok());
         let metres = number("metres").or_else(|| Some(1e3 * number("km")?));
         Self { metres: metres.unwrap_or(0.0), cost: amount(cable, "cost").unwrap_or_default() }
     }
@@ -42,5 +42,5 @@ impl Subtotal {
 }
 
 pub fn amount(fields: &Fields, name: &str) -> Option<Amount> {
-    fields.text(&[name]).and_then(|text| Amount::parse(&text))
+    fields.cell(name).and_then(|text| Amount::parse(&text))
 }

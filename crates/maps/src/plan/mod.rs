@@ -17,6 +17,7 @@ mod layers;
 pub(crate) mod order;
 mod outliers;
 mod overlap;
+mod parts;
 mod phases;
 mod reading;
 mod routing;

@@ -48,6 +48,7 @@ impl Atlas {
             banned: Vec::new(),
             buildings: Buildings::default(),
             stretches: Vec::new(),
+            stretches_up_to: Vec::new(),
             bends: HashMap::default(),
             tips: HashMap::default(),
         };
@@ -61,8 +62,9 @@ impl Atlas {
                 "Lines of the file's legend that are damaged, so that sites or cables may not be shown";
             atlas.notes.insert(0, format!("{note}: {damaged}."));
         }
-        atlas.stretches.sort_by_key(|stretch| stretch.0);
-        let to_tips = Vec::from_iter(atlas.edges().filter(|(_, ends)| terms.tips.contains(&ends[1])));
+        atlas.index_stretches();
+        let edges = atlas.edges().take_while(|_| !terms.tips.is_empty());
+        let to_tips = Vec::from_iter(edges.filter(|(_, ends)| terms.tips.contains(&ends[1])));
         atlas.tips = to_tips.into_iter().rev().map(|(_, [site, tip])| (tip, site)).collect();
         if atlas.sites.is_empty() {
             atlas.learn_demands(&terms);
@@ -149,7 +151,20 @@ impl Atlas {
         let stretch = |(edge, _)| Stretch((edge, 1), Role::Link, ADDED.into(), Attributes::default());
         let added = Vec::from_iter(self.edges().filter(is_added).map(stretch));
         self.stretches.extend(added);
-        self.stretches.sort_by_key(|stretch| stretch.0);
+        self.index_stretches();
+    }
+
+    fn index_stretches(&mut self) {
+        if !self.stretches.is_sorted_by_key(|stretch| stretch.0) {
+            self.stretches.sort_by_key(|stretch| stretch.0);
+        }
+        let (mut firsts, mut count) = (self.stretches.iter().map(|stretch| stretch.0.0).peekable(), 0);
+        let up_to = |edge| {
+            count += std::iter::from_fn(|| firsts.next_if(|&first| first <= edge)).count() as u32;
+            count
+        };
+        let edges = if self.stretches.is_empty() { 0 } else { self.instance.graph().edges().len() };
+        self.stretches_up_to = (0..=edges).map(up_to).collect();
     }
 
     fn learn(&mut self, entry: Entry, terms: &mut Terms) {
@@ -163,7 +178,7 @@ impl Atlas {
             Entry::Stretch(stretch) => self.stretches.push(stretch),
             Entry::Site(site) => {
                 self.buildings.add(&site);
-                self.sites.push(site);
+                self.sites.push(*site);
             }
             Entry::Forgone(first, count) => self.forgone = first..first.saturating_add(count),
             Entry::Finding(finding) => self.findings.push(finding),

@@ -86,7 +86,9 @@ impl<'a> Network<'a> {
             paid.iter().flat_map(|own| atlas.vertices(own.edge)).filter(|&end| is_group[end as usize]);
         let unserved = forgone.iter().filter_map(|&site| instance.vertex_of(site));
         dropped.chain(unserved).for_each(|site| is_closed[site as usize] = true);
-        let is_paid = |edge: usize| paid.binary_search_by_key(&edge, |own| own.edge).is_ok();
+        let mut are_paid = vec![false; graph.edges().len() + 1];
+        paid.iter().for_each(|own| are_paid[own.edge] = true);
+        let is_paid = |edge: usize| are_paid[edge];
         let is_free = |edge: usize| {
             let ends = atlas.vertices(edge);
             let fee = fees.get(&instance.number_of(ends[0]));

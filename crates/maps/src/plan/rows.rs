@@ -3,7 +3,8 @@
 use super::atlas::{Atlas, Laid, Town};
 use super::columns::{FEE, WAS_SERVED, to_centimetres, with_all, with_its_sites};
 use super::feed::{Feed, Stop};
-use super::runs::{self, Run};
+use super::parts::{Part, Parts};
+use super::runs::{self, Lines, Run};
 use super::{bill, phases, shares};
 use crate::amounts::decimal;
 use crate::earth;
@@ -27,7 +28,8 @@ impl Atlas {
     /// One for each row of the sites.
     pub(super) fn stops(&self, status: Status) -> Vec<Stop<'_>> {
         let served = |vertex: Option<u32>| vertex.filter(|_| status(vertex) == bill::SERVED);
-        let sites = self.sites.iter().map(|site| Stop {
+        let sites = self.sites.par_iter().enumerate().map(|(row, site)| Stop {
+            row,
             id: &site.id,
             vertex: served(site.vertex),
             premises: site.premises().into(),
@@ -35,7 +37,8 @@ impl Atlas {
             was_served: site.is_connected,
             fee: site.fee.as_ref(),
         });
-        let towns = self.towns.iter().map(|(&vertex, town)| Stop {
+        let towns = self.towns.iter().enumerate().map(|(row, (&vertex, town))| Stop {
+            row,
             id: &town.id,
             vertex: served(Some(vertex)).filter(|_| town.serve),
             premises: town.premises().into(),
@@ -48,7 +51,7 @@ impl Atlas {
 
     /// A peer has little memory for this, so the tree is gone before the sites' rows are made.
     pub(super) fn rows(&self, laid: Vec<Laid>, status: Status) -> Rows {
-        let (cables, of_tree, notes) = self.along(&Feed::new(self, &laid, &self.stops(status)));
+        let (cables, of_tree, notes) = self.in_parts(&laid, &self.stops(status));
         let connected: HashSet<u32> =
             laid.into_par_iter().filter(|_| !self.is_of_roads()).flat_map_iter(|laid| laid.ends).collect();
         let sites = match self.is_of_roads() {
@@ -73,9 +76,41 @@ impl Atlas {
         Rows { cables, sites, notes }
     }
 
-    /// The cables, what the tree says of each stop, and any notes.
-    fn along(&self, feed: &Feed) -> (Vec<Row>, Vec<Fields>, Vec<String>) {
-        let (mut runs, ends) = match self.is_of_roads().then(|| runs::merge(self, feed)) {
+    /// The cables, what the tree says of each stop, and any notes. Phases share their budgets, so they need the whole.
+    fn in_parts(&self, laid: &[Laid], stops: &[Stop]) -> (Vec<Row>, Vec<Fields>, Vec<String>) {
+        let may_be_parted = self.is_of_roads() && self.detail.budgets().is_empty();
+        let (lines, parts) = rayon::join(
+            || self.is_of_roads().then(|| Lines::of(self)),
+            || may_be_parted.then(|| Parts::of(self, laid, stops)).flatten(),
+        );
+        let Some(Parts { all, slots }) = parts else {
+            let (runs, stops, notes) = self.along(&Feed::new(self, laid, stops), lines.as_ref());
+            return (runs.into_iter().map(|run| run.row).collect(), stops, notes);
+        };
+        let draw = |part: Part| {
+            let laid = Vec::from_iter(part.laid.iter().map(|&place| laid[place as usize].clone()));
+            let stops = Vec::from_iter(part.stops.iter().map(|&place| stops[place as usize]));
+            let feed = Feed::of_part(self, &laid, &stops, Some((&slots, part.vertices)));
+            let (runs, of_stops, _) = self.along(&feed, lines.as_ref());
+            let mut cables = Vec::from_iter(runs.into_iter().map(|run| (part.laid[run.first], run.row)));
+            cables.shrink_to_fit();
+            (cables, Vec::from_iter(part.stops.into_iter().zip(of_stops)))
+        };
+        let (cables, described): (Vec<_>, Vec<_>) = all.into_par_iter().with_max_len(1).map(draw).unzip();
+        drop(lines);
+        let (cables, of_stops) = rayon::join(
+            || interleaved(cables, laid.len()),
+            || {
+                let mut all = vec![Fields::default(); stops.len()];
+                described.into_iter().flatten().for_each(|(place, own)| all[place as usize] = own);
+                all
+            },
+        );
+        (cables, of_stops, Vec::new())
+    }
+
+    fn along(&self, feed: &Feed, lines: Option<&Lines>) -> (Vec<Run>, Vec<Fields>, Vec<String>) {
+        let (mut runs, ends) = match lines.map(|lines| runs::merge(lines, feed)) {
             Some((runs, ends)) => (runs, Some(ends)),
             None => (self.routes(feed), None),
         };
@@ -85,12 +120,12 @@ impl Atlas {
             let fields = Fields::roomy()
                 .with("exchange", feed.exchange_of(node))
                 .with("route_metres", self.is_geographic.then(|| to_centimetres(feed.nodes[node].metres)))
-                .with("cost_share", decimal(share))
-                .with(FEE, stop.fee.and_then(decimal))
+                .with_amount("cost_share", Some(share))
+                .with_amount(FEE, stop.fee)
                 .with("served_at", ends.as_ref().map(|ends| ends.id(feed, node)).filter(|id| id != stop.id));
             (number, fields.tight())
         };
-        for (number, fields) in in_order(&Vec::from_iter(shares::of(feed, &runs)), describe) {
+        for (number, fields) in in_order(&shares::of(feed, &runs), describe) {
             stops[number] = fields;
         }
         let budgets = self.detail.budgets();
@@ -105,7 +140,7 @@ impl Atlas {
                 )
             }));
         }
-        (runs.into_iter().map(|run| run.row).collect(), stops, notes)
+        (runs, stops, notes)
     }
 
     /// In the answer's order.
@@ -129,10 +164,22 @@ impl Atlas {
                 .with("to_name", to.name)
                 .with("km", km)
                 .with("status", self.stretch(laid.edge).map_or("new", |_| "existing"));
-            Run::new(feed, Row { polyline, fields }, end)
+            Run::new(feed, Row { polyline, fields }, edge, end)
         };
         edges.into_iter().map(route).collect()
     }
+}
+
+/// In the order of their keys, which differ, are below `most`, and rise in each list.
+fn interleaved(lists: Vec<Vec<(u32, Row)>>, most: usize) -> Vec<Row> {
+    let mut owners = vec![None; most];
+    for (list, number) in lists.iter().zip(0u32..) {
+        list.iter().for_each(|&(key, _)| owners[key as usize] = Some(number));
+    }
+    let mut rows = Vec::with_capacity(lists.iter().map(Vec::len).sum());
+    let mut lists = Vec::from_iter(lists.into_iter().map(Vec::into_iter));
+    rows.extend(owners.into_iter().flatten().filter_map(|list| Some(lists[list as usize].next()?.1)));
+    rows
 }
 
 fn town_fields(town: &Town, is_connected: bool, status: &str) -> Fields {
@@ -156,7 +203,7 @@ fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
         .with("name", &site.name)
         .with("served", status == bill::SERVED)
         .with("status", status)
-        .with("revenue", site.revenue.as_ref().and_then(decimal))
+        .with_amount("revenue", site.revenue.as_ref())
         .with("source", site.is_source.then_some(true))
         .with("required", site.is_required.then_some(true))
         .with("premises", site.premises())

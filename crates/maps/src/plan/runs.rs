@@ -6,7 +6,7 @@ use super::audit::Audit;
 use super::columns::{to_centimetres, with_all, with_its_roads};
 use super::ends::Ends;
 use super::feed::{Feed, Node};
-use crate::amounts::{decimal, float};
+use crate::amounts::float;
 use crate::earth::{self, Plane, Position};
 use crate::hashing::HashMap;
 use crate::join::TOUCH_METRES;
@@ -28,15 +28,17 @@ use steiner::format::Amount;
 pub struct Run {
     pub row: Row,
     pub end: usize,
+    /// The least place of its edges among those that are laid.
+    pub first: usize,
     /// The nodes of the [specks](absorb_specks) whose cost it bears.
     pub specks: Vec<usize>,
 }
 
 impl Run {
-    pub fn new(feed: &Feed, mut row: Row, end: usize) -> Self {
+    pub fn new(feed: &Feed, mut row: Row, first: usize, end: usize) -> Self {
         row.fields.set("exchange", feed.exchange_of(end));
         row.fields.set("premises_beyond", feed.nodes[end].premises);
-        Self { row: Row { fields: row.fields.tight(), ..row }, end, specks: Vec::new() }
+        Self { row: Row { fields: row.fields.tight(), ..row }, first, end, specks: Vec::new() }
     }
 }
 
@@ -60,25 +62,52 @@ struct Kind<'a> {
 
 struct Draft {
     nodes: Vec<usize>,
+    first: usize,
     polyline: Vec<Position>,
     cost: Amount,
     specks: Vec<usize>,
 }
 
-/// With the id of the cable's end that each node is at, or is served from.
-pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
-    let described = Vec::from_iter(atlas.stretches.iter().map(|_| OnceLock::new()));
-    let roads = roads(atlas, feed, &described);
+/// What the parts of a plan share of its map.
+pub struct Lines<'a> {
+    atlas: &'a Atlas,
+    /// Of each stretch, once it is needed.
+    described: Vec<OnceLock<Box<Road<'a>>>>,
+    /// Nearly every site has a stretch of drops like this one.
+    plain_drop: Option<usize>,
+    audit: Audit<'a>,
+    trunk: Vec<bool>,
+}
+
+impl<'a> Lines<'a> {
+    pub fn of(atlas: &'a Atlas) -> Self {
+        let described = atlas.stretches.par_iter().map(|_| OnceLock::new()).collect();
+        let (audit, trunk) = rayon::join(|| Audit::new(atlas), || Ends::trunk(atlas));
+        Self { atlas, described, plain_drop: atlas.stretches.iter().position(is_plain_drop), audit, trunk }
+    }
+}
+
+impl Drop for Lines<'_> {
+    fn drop(&mut self) {
+        self.described.par_drain(..).for_each(drop);
+    }
+}
+
+fn is_plain_drop(own: &Stretch) -> bool {
+    own.1 == Role::Drop && own.2 == DROP && own.3.is_empty()
+}
+
+/// In the order of their first edges, and with the id of the cable's end that each node is at, or is served from.
+pub fn merge(lines: &Lines, feed: &Feed) -> (Vec<Run>, Ends) {
+    let Lines { atlas, audit, trunk, .. } = lines;
+    let roads = roads(lines, feed);
     let mut drafts = Vec::from_par_iter(
         chains(atlas, feed, &roads).into_par_iter().filter_map(|nodes| draw(atlas, feed, nodes)),
     );
     absorb_specks(feed, &roads, &mut drafts);
-    drafts.par_sort_by_cached_key(|draft| {
-        draft.nodes.iter().map(|&node| feed.nodes[node].parent.map(|up| up.1)).min()
-    });
-    let ends = Ends::new(atlas, feed, drafts.iter().flat_map(|draft| &draft.nodes));
-    let audit = Audit::new(atlas);
-    let run = |Draft { nodes, polyline, cost, specks }| {
+    drafts.par_sort_unstable_by_key(|draft| draft.first);
+    let ends = Ends::new(atlas, feed, trunk, drafts.iter().flat_map(|draft| &draft.nodes));
+    let run = |Draft { nodes, first, polyline, cost, specks }| {
         let (start, end) = (feed.nodes[nodes[0]].parent?.0, *nodes.last()?);
         let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node]));
         let Kind { role, class, quote, .. } = along.first()?.kind;
@@ -86,18 +115,18 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
         let quote = audit.borne_out(quote, laid);
         let status = if matches!(role, Role::Existing | Role::ExistingDrop) { "existing" } else { "new" };
         let site = matches!(role, Role::Drop | Role::ExistingDrop)
-            .then(|| ends.site(start, end, |stop| aims_at(&polyline, &atlas.sites[stop])))
+            .then(|| ends.site(start, end, |stop| aims_at(&polyline, &atlas.sites[feed.stops[stop].row])))
             .flatten();
         let fields = Fields::roomy()
             .with("kind", "cable")
             .with("class", class)
             .with("status", status)
             .with("metres", to_centimetres(earth::length(&polyline)))
-            .with("cost", decimal(&cost))
+            .with_amount("cost", Some(&cost))
             .with("from", ends.id(feed, start))
             .with("to", ends.id(feed, end))
             .with("site", site.map(|stop| feed.stops[stop].id))
-            .with(RATE, quote.rate.and_then(|rate| decimal(&Amount::parse(&rate.to_string())?)))
+            .with_amount(RATE, quote.rate.and_then(|rate| Amount::parse(&rate.to_string())).as_ref())
             .with("tariff_row", quote.row);
         let mut attributes = shared(along.iter().map(|road| &road.fields).collect());
         if attributes.text(&["class"]).as_deref() == Some(class) {
@@ -107,10 +136,9 @@ pub fn merge(atlas: &Atlas, feed: &Feed) -> (Vec<Run>, Ends) {
             Role::Drop => with_all(fields, &attributes),
             _ => with_its_roads(fields, &attributes, role == Role::Road),
         };
-        Some(Run { specks, ..Run::new(feed, Row { polyline, fields }, end) })
+        Some(Run { specks, ..Run::new(feed, Row { polyline, fields }, first, end) })
     };
     let runs = drafts.into_par_iter().filter_map(run).collect();
-    described.into_par_iter().for_each(drop);
     (runs, ends)
 }
 
@@ -125,12 +153,9 @@ fn is_idle(feed: &Feed, node: &Node) -> bool {
     node.parent.is_some_and(|(_, edge)| feed.laid[edge].is_idle)
 }
 
-/// Of the edge that feeds each node. `None` if that is no cable, or is free and leads nowhere. `described` has room for each stretch.
-fn roads<'a, 'b>(
-    atlas: &'a Atlas,
-    feed: &Feed,
-    described: &'b [OnceLock<Box<Road<'a>>>],
-) -> Vec<Option<&'b Road<'a>>> {
+/// Of the edge that feeds each node. `None` if that is no cable, or is free and leads nowhere.
+fn roads<'a, 'b>(lines: &'b Lines<'a>, feed: &Feed) -> Vec<Option<&'b Road<'a>>> {
+    let &Lines { atlas, ref described, plain_drop, .. } = lines;
     let mut is_needed = Vec::from_iter(
         feed.nodes.iter().map(|node| node.sites > 0 || node.cost > 0.0 || is_idle(feed, node)),
     );
@@ -161,9 +186,6 @@ fn roads<'a, 'b>(
         }
         Box::new(Road { fields, kind })
     };
-    // Nearly every site has a stretch of drops like all the others.
-    let is_plain_drop = |own: &Stretch| own.1 == Role::Drop && own.2 == DROP && own.3.json() == "{}";
-    let plain_drop = atlas.stretches.iter().position(is_plain_drop);
     let road = |(node, is_needed): (&Node, bool)| {
         let place = atlas.place_of_stretch(feed.laid[node.parent.filter(|_| is_needed)?.1].edge)?;
         let place = plain_drop.filter(|_| is_plain_drop(&atlas.stretches[place])).unwrap_or(place);
@@ -210,7 +232,8 @@ fn draw(atlas: &Atlas, feed: &Feed, nodes: Vec<usize>) -> Option<Draft> {
     if polyline.len() == 1 {
         (cost != Amount::default()).then(|| polyline.push(polyline[0]))?;
     }
-    Some(Draft { nodes, polyline, cost, specks: Vec::new() })
+    let first = nodes.iter().filter_map(|&node| Some(feed.nodes[node].parent?.1)).min()?;
+    Some(Draft { nodes, first, polyline, cost, specks: Vec::new() })
 }
 
 /// Between two drops there may be a centimetre of road whose ends are rounded to one spot. It is no line that a GIS could

@@ -2,6 +2,7 @@
 
 use super::bill;
 use super::columns::{self, FEE};
+use crate::earth::STEPS_PER_DEGREE;
 use crate::read::gis::write::Row;
 use crate::read::gis::{Fields, RATE};
 use rayon::prelude::*;
@@ -27,7 +28,7 @@ pub fn of<'a>(head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
         _ => format!(
             "{:?} {:?}",
             ["metres", "km", RATE].map(|name| number(fields, name)),
-            fields.text(&["class"])
+            fields.cell("class")
         ),
     };
     with(figures, head, rows)
@@ -45,7 +46,7 @@ fn with<'a>(figures: fn(&Row) -> String, head: &Fields, rows: impl Iterator<Item
         // A plan with no fees has the seal that it always had, whatever a site's own attributes are called.
         let fee = number(&row.fields, FEE).filter(|_| columns::fee(&row.fields).is_some());
         let fee = fee.map(|fee| format!(" {fee}")).unwrap_or_default();
-        format!("{} {:?} {:?}{fee}", place(row), row.fields.text(&["status"]), number(&row.fields, amount))
+        format!("{} {:?} {:?}{fee}", place(row), row.fields.cell("status"), number(&row.fields, amount))
             + &figures(row)
     };
     digest(Vec::from_iter(rows).into_par_iter().filter(|row| !row.polyline.is_empty()).map(row).chain([said]))
@@ -69,13 +70,21 @@ pub fn price(terms: &str) -> Option<String> {
 
 fn place(row: &Row) -> String {
     let mut text = String::with_capacity(26 * row.polyline.len());
-    row.polyline.iter().flatten().for_each(|degrees| _ = write!(text, "{degrees:.7},"));
+    row.polyline.iter().flatten().for_each(|&degrees| {
+        // Nearly all are whole centimetres, and a whole number is spelt five times as fast.
+        let steps = (degrees * STEPS_PER_DEGREE).abs();
+        let (whole, sign) = (steps.round() as u64, if degrees.is_sign_negative() { "-" } else { "" });
+        _ = match steps < 1e12 && (steps - whole as f64).abs() < 0.4 {
+            true => write!(text, "{sign}{}.{:07},", whole / 10_000_000, whole % 10_000_000),
+            false => write!(text, "{degrees:.7},"),
+        };
+    });
     text
 }
 
 /// A GeoPackage holds it as a float.
 fn number(fields: &Fields, name: &str) -> Option<f64> {
-    fields.text(&[name])?.parse().ok()
+    fields.cell(name)?.parse().ok()
 }
 
 fn digest(lines: impl ParallelIterator<Item = String>) -> String {

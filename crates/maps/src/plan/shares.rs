@@ -4,6 +4,7 @@
 use super::feed::Feed;
 use super::runs::Run;
 use crate::amounts::{apportion, sum};
+use rayon::prelude::*;
 use std::collections::BTreeMap;
 use steiner::format::Amount;
 
@@ -25,7 +26,7 @@ struct Area<'a> {
 }
 
 /// For each stop that is served, with its node. Those of an exchange add up to exactly what is spent from it.
-pub fn of(feed: &Feed, runs: &[Run]) -> impl Iterator<Item = (usize, usize, Amount)> {
+pub fn of(feed: &Feed, runs: &[Run]) -> Vec<(usize, usize, Amount)> {
     let mut costs = Vec::from_iter(feed.nodes.iter().map(|node| node.cost));
     for run in runs {
         run.specks.iter().for_each(|&speck| costs[run.end] += std::mem::take(&mut costs[speck]));
@@ -47,7 +48,7 @@ pub fn of(feed: &Feed, runs: &[Run]) -> impl Iterator<Item = (usize, usize, Amou
     {
         areas.entry(feed.nodes[node].root).or_default().stops.push((stop, node));
     }
-    areas.into_iter().flat_map(move |(root, Area { stops, costs, overhead })| {
+    let of_area = |(root, Area { stops, costs, overhead }): (usize, Area)| {
         let root = &feed.nodes[root];
         let share = |&(stop, node): &(usize, usize)| {
             let (premises, is_site) = (feed.stops[stop].premises as f64, !feed.stops[stop].is_source);
@@ -63,5 +64,6 @@ pub fn of(feed: &Feed, runs: &[Run]) -> impl Iterator<Item = (usize, usize, Amou
             (stop, node, feed.stops[stop].fee.into_iter().chain([&share]).sum())
         };
         stops.into_iter().zip(shares).map(whole)
-    })
+    };
+    areas.into_par_iter().flat_map_iter(of_area).collect()
 }

@@ -5,14 +5,22 @@ use super::drawing::Drawing;
 use super::items::amount;
 use crate::amounts::decimal;
 use api::Answer;
+use rayon::prelude::*;
+use std::fmt::Write;
 
 pub fn write(mut edges: Vec<usize>) -> String {
-    edges.sort_unstable();
-    let run = |run: &[usize]| match run {
-        [first, .., last] => format!("{first}-{last}"),
-        _ => run[0].to_string(),
+    edges.par_sort_unstable();
+    let add = |mut text: String, run: &[usize]| {
+        _ = match run {
+            [first, .., last] => write!(text, "{first}-{last} "),
+            _ => write!(text, "{} ", run[0]),
+        };
+        text
     };
-    Vec::from_iter(edges.chunk_by(|one, next| one + 1 == *next).map(run)).join(" ")
+    let mut text =
+        String::from_par_iter(edges.par_chunk_by(|one, next| one + 1 == *next).fold(String::new, add));
+    text.pop();
+    text
 }
 
 /// `None` unless they are in order, and none is above `most`.

@@ -1,5 +1,6 @@
 //! Decimal costs, kept exact by counting in the file's finest decimal place.
 
+use super::exact::Exact;
 use bigdecimal::BigDecimal;
 use bigdecimal::num_bigint::BigUint;
 use search::{Cost, Unrounded};
@@ -93,7 +94,14 @@ impl<'a> Decimal<'a> {
     }
 
     pub fn amount(self) -> Amount {
-        Amount::of(self.whole(), self.power)
+        let short = match self.mantissa {
+            Mantissa::Short(digits) => Some(digits),
+            Mantissa::Text(text) => digits_value(digits(text)),
+        };
+        short.map_or_else(
+            || Amount::of(self.whole(), self.power),
+            |digits| Amount(Exact::new(digits, self.power)),
+        )
     }
 
     /// What its digits spell.
@@ -114,9 +122,9 @@ fn digits(mantissa: &[u8]) -> impl Iterator<Item = &u8> {
 
 /// A cost in the user's own numbers, with every digit. It prints as a JSON number with no trailing zeros.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Amount(BigDecimal);
+pub struct Amount(Exact);
 
-/// Amounts by their keys, in a fifth of the memory that each would take by itself.
+/// Amounts by their keys, in less memory than each would take by itself.
 #[derive(Debug)]
 pub(super) struct Amounts {
     /// Each key, with its power of ten, and where its bytes end.
@@ -146,7 +154,7 @@ impl Amounts {
 
 impl Amount {
     fn of(whole: BigUint, power: i32) -> Self {
-        Self(BigDecimal::new(whole.into(), (-power).into()))
+        Self(BigDecimal::new(whole.into(), (-power).into()).into())
     }
 
     /// `None` unless a file could have it as a cost.
@@ -156,67 +164,83 @@ impl Amount {
 
     /// As a whole number of the scale's units, if that fits.
     pub fn counted_in(&self, scale: Scale) -> Option<Unrounded> {
-        let (_, digits) = self.0.with_scale(scale.places.into()).into_bigint_and_exponent().0.to_u64_digits();
+        let (_, digits) =
+            self.0.long().with_scale(scale.places.into()).into_bigint_and_exponent().0.to_u64_digits();
         let digit = |place: usize| digits.get(3 - place).copied().unwrap_or(0);
         (digits.len() <= 4).then(|| Unrounded(std::array::from_fn(digit)))
     }
 
     /// How many decimal places it needs.
     pub fn places(&self) -> u32 {
-        self.0.normalized().fractional_digit_count().max(0) as u32
+        match &self.0 {
+            &Exact::Short(_, places) => places,
+            Exact::Long(number) => number.fractional_digit_count().max(0) as u32,
+        }
+    }
+
+    /// The nearest.
+    pub fn float(&self) -> f64 {
+        match self.0 {
+            // Both are exact as floats, so only the division rounds.
+            Exact::Short(digits, places) if digits < 1 << f64::MANTISSA_DIGITS => {
+                digits as f64 / 10u64.pow(places) as f64
+            }
+            _ => self.to_string().parse().unwrap_or(0.0),
+        }
     }
 
     #[must_use]
     pub fn plus(&self, whole: u64) -> Self {
-        Self(&self.0 + BigDecimal::from(whole))
+        Self(self.0.plus(&Exact::new(whole, 0)))
     }
 
     #[must_use]
     pub fn times(&self, factor: &Self) -> Self {
-        Self(&self.0 * &factor.0)
+        Self((&*self.0.long() * &*factor.0.long()).into())
     }
 
     /// It stops at zero.
     #[must_use]
     pub fn less(self, whole: u64) -> Self {
-        if whole == 0 { self } else { Self(self.0 - BigDecimal::from(whole)).max(Self::default()) }
+        self.minus(&Self(Exact::new(whole, 0)))
+    }
+
+    /// It stops at zero.
+    #[must_use]
+    pub fn minus(&self, other: &Self) -> Self {
+        if self > other { Self(self.0.minus(&other.0)) } else { Self::default() }
     }
 
     /// As a JSON number, which may be negative.
     pub fn change_from(&self, earlier: &Self) -> String {
-        (&self.0 - &earlier.0).normalized().to_plain_string()
+        Self(self.0.minus(&earlier.0)).to_string()
     }
 
     /// By what share of itself it exceeds `bound`.
     pub fn share_above(&self, bound: &Self) -> f64 {
-        let share = (self > bound).then(|| (&self.0 - &bound.0) / &self.0);
+        let share = (self > bound).then(|| &*self.0.minus(&bound.0).long() / &*self.0.long());
         share.as_ref().and_then(bigdecimal::ToPrimitive::to_f64).unwrap_or(0.0)
     }
 }
 
 impl std::ops::AddAssign<&Self> for Amount {
     fn add_assign(&mut self, other: &Self) {
-        self.0 += &other.0;
+        self.0 = self.0.plus(&other.0);
     }
 }
 
 impl<'a> std::iter::Sum<&'a Amount> for Amount {
     fn sum<I: Iterator<Item = &'a Amount>>(amounts: I) -> Self {
-        Self(amounts.map(|amount| &amount.0).sum())
+        Self(amounts.fold(Exact::default(), |sum, amount| sum.plus(&amount.0)))
     }
 }
 
 impl fmt::Display for Amount {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (digits, places) = self.0.as_bigint_and_scale();
-        if let (Ok(cost), Ok(places @ ..=SHORT_PLACES)) = (Cost::try_from(&*digits), u32::try_from(places)) {
-            return formatter.pad(spell(cost, places, &mut [0; _]));
+        match &self.0 {
+            &Exact::Short(digits, places) => formatter.pad(spell(digits, places, &mut [0; _])),
+            Exact::Long(number) => formatter.pad(&number.to_plain_string()),
         }
-        // Normalising takes several times as long, and an answer has an amount for each edge.
-        if self.0.fractional_digit_count() > 0 {
-            return formatter.pad(self.0.to_plain_string().trim_end_matches('0').trim_end_matches('.'));
-        }
-        formatter.pad(&self.0.normalized().to_plain_string())
     }
 }
 
@@ -278,7 +302,7 @@ impl Scale {
     }
 
     pub fn amount(self, cost: Cost) -> Amount {
-        Amount(BigDecimal::new(cost.into(), self.places.into()))
+        Amount(Exact::new(cost, -(self.places as i32)))
     }
 
     /// Exact, with no trailing zeros, and valid as a JSON number.
@@ -294,7 +318,7 @@ impl Scale {
 fn short_amounts_are_spelt_as_long_ones_are() {
     for cost in [0, 1, 10, 105, 1200, 10u64.pow(19), u64::MAX] {
         for scale in (0..SHORT_PLACES + 3).map(|places| Scale { places }) {
-            let plain = scale.amount(cost).0.normalized().to_plain_string();
+            let plain = BigDecimal::new(cost.into(), scale.places.into()).normalized().to_plain_string();
             assert_eq!([scale.format(cost), scale.amount(cost).to_string()], [plain.clone(), plain]);
         }
     }

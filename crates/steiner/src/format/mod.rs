@@ -3,6 +3,7 @@
 mod costs;
 mod decimal;
 pub(crate) mod disguise;
+mod exact;
 mod fault;
 mod line;
 mod model;

@@ -5,13 +5,17 @@ use serde::de::{Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 use std::borrow::Cow;
+use steiner::format::Amount;
 
 /// Holds those of a feature's attributes that a table has no room for.
 pub(super) const OTHER_COLUMN: &str = "other_attributes";
+const NONE: &str = "{}";
+/// Nearly every value fits, and then takes no memory on its way in.
+const SHORT_BYTES: usize = 64;
 
 /// One line of JSON, which is how a million features can be held, and how an instance carries them.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Attributes(Box<RawValue>);
+#[derive(Clone, Default)]
+pub struct Attributes(Option<Box<RawValue>>);
 
 /// The same, by name, with no nulls.
 #[derive(Clone, Default)]
@@ -27,32 +31,48 @@ pub fn is_same_word(one: &str, other: &str) -> bool {
 }
 
 fn is_same_throughout(one: &str, other: &str) -> bool {
+    let is_plain = |word: &str| word.bytes().all(|byte| byte.is_ascii_graphic());
+    if one == other || (is_plain(one) && is_plain(other)) {
+        return one.eq_ignore_ascii_case(other);
+    }
     let (one, other) = (one.trim(), other.trim());
     one.eq_ignore_ascii_case(other) || (!one.is_ascii() && one.to_lowercase() == other.to_lowercase())
 }
 
 impl Attributes {
     pub fn json(&self) -> &str {
-        self.0.get()
+        self.0.as_deref().map_or(NONE, RawValue::get)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.json() == "{}"
+        self.0.is_none()
     }
 
     pub fn fields(&self) -> Fields {
-        serde_json::from_str(self.json()).unwrap_or_default()
+        self.0.as_ref().and_then(|json| serde_json::from_str(json.get()).ok()).unwrap_or_default()
     }
 }
 
-impl Default for Attributes {
-    fn default() -> Self {
-        Fields::default().into()
+impl Serialize for Attributes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.0 {
+            Some(json) => json.serialize(serializer),
+            None => Fields::default().serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Attributes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self(Some(Box::<RawValue>::deserialize(deserializer)?).filter(|json| json.get() != NONE)))
     }
 }
 
 impl From<Fields> for Attributes {
     fn from(fields: Fields) -> Self {
+        if fields.unparsed().all(|(_, value)| value == "null") {
+            return Self(None);
+        }
         let mut json = Vec::with_capacity(fields.bytes(4) + 2);
         json.push(b'{');
         for (name, value) in fields.unparsed().filter(|&(_, value)| value != "null") {
@@ -63,7 +83,7 @@ impl From<Fields> for Attributes {
             json.extend(value.bytes().map(|byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte }));
         }
         json.push(b'}');
-        Self(serde_json::from_slice(&json).unwrap_or_default())
+        Self(serde_json::from_slice(&json).ok())
     }
 }
 
@@ -107,9 +127,26 @@ impl<'de> Visitor<'de> for Fields {
 impl Fields {
     /// `None` and numbers that are not finite are left out.
     pub fn set(&mut self, name: &str, value: impl Serialize) {
-        if let Some(value) = serde_json::to_string(&value).ok().filter(|value| value != "null") {
-            self.0.insert(name, &value);
+        let (mut short, mut long) = (std::io::Cursor::new([0; SHORT_BYTES]), None);
+        let json = match serde_json::to_writer(&mut short, &value) {
+            Ok(()) => str::from_utf8(&short.get_ref()[..short.position() as usize]).ok(),
+            Err(_) => long.insert(serde_json::to_string(&value)).as_deref().ok(),
+        };
+        if let Some(json) = json.filter(|&json| json != "null") {
+            self.0.insert(name, json);
         }
+    }
+
+    #[must_use]
+    pub fn with_amount(mut self, name: &str, amount: Option<&Amount>) -> Self {
+        amount.iter().for_each(|amount| self.0.insert(name, &amount.to_string()));
+        self
+    }
+
+    pub fn extend(&mut self, more: &Self) {
+        more.unparsed()
+            .filter(|&(_, json)| json != "null")
+            .for_each(|(name, json)| self.0.insert(name, json));
     }
 
     /// With all its digits. What is no number stays text.
@@ -167,11 +204,19 @@ impl Fields {
 
     /// The first of these that is filled in, whatever the case of its name.
     pub fn text(&self, names: &[&str]) -> Option<String> {
-        let named = |wanted: &&str| {
-            let values = self.0.unparsed().filter(|(name, _)| is_same_word(name, wanted));
-            values.map(|(_, json)| unquoted(json).trim().to_owned()).find(|text| !text.is_empty())
+        names.iter().find_map(|name| self.cell(name)).map(Cow::into_owned)
+    }
+
+    /// The same of one name, with no copy.
+    pub fn cell(&self, wanted: &str) -> Option<Cow<'_, str>> {
+        let trimmed = |json| match unquoted(json) {
+            Cow::Borrowed(text) => Cow::Borrowed(text.trim()),
+            Cow::Owned(text) => Cow::Owned(text.trim().into()),
         };
-        names.iter().find_map(named)
+        self.0.find_map(
+            |name| is_same_word(name, wanted),
+            |json| Some(trimmed(json)).filter(|text| !text.is_empty()),
+        )
     }
 
     /// A way that was merged of several lists their values, as `a;b`, as `["a", "b"]` or `['a', 'b']`, or as GDAL's `(2:a,b)`.
@@ -186,8 +231,7 @@ impl Fields {
 
     /// One of ours, which a GeoPackage holds as a number.
     pub fn flag(&self, name: &str) -> Option<bool> {
-        self.text(&[name])
-            .map(|text| ["true", "t", "1", "1.0"].iter().any(|yes| text.eq_ignore_ascii_case(yes)))
+        self.cell(name).map(|text| ["true", "t", "1", "1.0"].iter().any(|yes| text.eq_ignore_ascii_case(yes)))
     }
 
     /// A string without its quotes, and anything else as JSON has it.

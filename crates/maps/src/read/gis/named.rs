@@ -68,6 +68,20 @@ impl Named {
         }
     }
 
+    /// The first thing that is made of a value with a fitting name.
+    #[inline]
+    pub fn find_map<'a, T>(
+        &'a self,
+        fits: impl Fn(&str) -> bool,
+        make: impl Fn(&'a str) -> Option<T>,
+    ) -> Option<T> {
+        let own = |(name, json): (&str, &'a str)| if fits(name) { make(json) } else { None };
+        match self {
+            Self::Text(text) => pairs(text).find_map(own),
+            Self::Map(map) => map.iter().find_map(|(name, json)| own((name, json))),
+        }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&str, &RawValue)> {
         self.unparsed().filter_map(|(name, json)| Some((name, raw(json)?)))
     }
