@@ -1,6 +1,8 @@
 //! Work on all threads, for a reader that needs it in order.
 
+use crate::hashing::{HashMap, Hasher};
 use rayon::prelude::*;
+use std::hash::{BuildHasher, Hash};
 use std::ops::Range;
 
 const ITEMS_AHEAD_PER_THREAD: usize = 1024;
@@ -43,6 +45,28 @@ pub fn in_ranges<T: Send>(count: usize, work: impl Fn(Range<usize>) -> T + Sync)
         Vec::from_par_iter((first..chunks.min(first + step)).into_par_iter().map(&of_chunk))
     };
     (0..chunks).step_by(step).flat_map(batch)
+}
+
+/// For each of so many items, the first that has its key, which is itself if it has none. A table would miss the cache for each
+/// of them, on one thread.
+pub fn firsts<K: Hash + Eq>(count: usize, key: impl Fn(usize) -> Option<K> + Sync) -> Vec<usize> {
+    let hasher = Hasher::default();
+    let mut hashed = Vec::from_par_iter(
+        (0..count).into_par_iter().map(|item| (key(item).map(|own| hasher.hash_one(own)), item)),
+    );
+    hashed.par_sort_unstable();
+    let repeats = |alike: &[(Option<u64>, usize)]| {
+        let mut seen = HashMap::default();
+        Vec::from_iter(
+            alike.iter().filter_map(|&(_, item)| Some((item, *seen.entry(key(item)?).or_insert(item)))),
+        )
+    };
+    let groups = hashed.par_chunk_by(|one, other| one.0 == other.0).filter(|alike| alike.len() > 1);
+    let mut firsts = Vec::from_par_iter(0..count);
+    Vec::from_par_iter(groups.flat_map_iter(repeats))
+        .into_iter()
+        .for_each(|(item, first)| firsts[item] = first);
+    firsts
 }
 
 /// Freeing millions of small blocks takes a good part of a second, and nobody need wait for it.

@@ -5,6 +5,7 @@ use super::draft::Draft;
 use crate::hashing::HashMap;
 use crate::read::site::Site;
 use crate::roads::points::together;
+use rayon::prelude::*;
 
 /// Gives each site its party's vertex, and that its demand. `vertices` are those of the sites' points, which an exchange or else the
 /// first party keeps. Returns the other parties of each point that has any.
@@ -16,15 +17,16 @@ pub fn split(
     let (mut parties, mut others) = (HashMap::default(), HashMap::<_, Vec<_>>::default());
     let mut first_terms = vec![None; draft.positions.len()];
     let mut demands = vec![None; draft.positions.len()];
-    let mut housed = Vec::from_iter(sites.iter_mut().zip(vertices));
-    housed.sort_by_key(|(site, _)| !site.is_source);
-    for (site, point) in housed {
+    let (exchanges, rest): (Vec<_>, Vec<_>) =
+        (0..sites.len()).into_par_iter().partition(|&site| sites[site].is_source);
+    for number in exchanges.into_iter().chain(rest) {
+        let (site, point) = (&mut sites[number], &vertices[number]);
         site.vertex = None;
         let Some(point) = *point else { continue };
         let terms = site
             .fee
             .as_ref()
-            .map(|_| (site.prize().map(ToString::to_string), site.is_required, site.premises()));
+            .map(|_| Box::new((site.prize().map(ToString::to_string), site.is_required, site.premises())));
         let vertex = match &mut first_terms[point] {
             Some(first) if *first != terms => *parties.entry((point, terms)).or_insert_with(|| {
                 let vertex = draft.add_vertex(draft.positions[point]);

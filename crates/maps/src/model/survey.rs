@@ -8,6 +8,7 @@ use super::spare::Spare;
 use super::straights::Straights;
 use super::{insides, parties};
 use crate::error::quote;
+use crate::hashing::HashMap;
 use crate::parallel::drop_aside;
 use crate::price::ground::Ground;
 use crate::price::row::DROP;
@@ -54,11 +55,11 @@ impl Survey {
         links::add(&mut streets, &ground, rules.snap, budget, &mut report)?;
         let (points, point_of) = points::of(&sites);
         let housed = || sites.iter().zip(point_of.iter().copied());
-        let access = access::find(&points, housed(), &mut streets, &ground, rules, budget, &mut report)?;
-        let stay = |(site, access): (&Point, Access)| {
-            if site.stays && !access.is_some() { Access { is_in_reach: true, ..access } } else { access }
-        };
-        let access: Vec<_> = points.iter().zip(access).map(stay).collect();
+        let mut access = access::find(&points, housed(), &mut streets, &ground, rules, budget, &mut report)?;
+        access
+            .par_iter_mut()
+            .zip(&points)
+            .for_each(|(own, site)| own.is_in_reach |= site.stays && !own.is_some());
         let served: Vec<_> = points.iter().zip(&access).filter(|(_, access)| access.is_some()).collect();
         let mut vertices = 0..;
         let vertices =
@@ -94,7 +95,7 @@ impl Survey {
         let straights = Straights::new(&draft, &ground, rules.reach);
         let mut graph = Graph::new(draft, others, &streets, &straights, budget);
         let pieces = graph.add_streets()?;
-        let mut crossings = Vec::new();
+        let mut crossings = HashMap::default();
         let drops_of = |(site, access): &(&Point, &Access), budget: &Budget| {
             let legs = access
                 .drops
@@ -107,10 +108,11 @@ impl Survey {
         {
             budget.go_on()?;
             let start = if lets_through(site, access) { graph.passage(vertex) } else { vertex };
-            crossings.push(graph.add_site([vertex, start], site, access, drops?)?);
+            crossings
+                .extend(graph.add_site([vertex, start], site, access, drops?)?.map(|words| (vertex, words)));
         }
         for (site, vertex) in sites.iter().zip(&vertices) {
-            if let Some(detail) = vertex.and_then(|vertex| crossings[vertex].as_ref()) {
+            if let Some(detail) = vertex.and_then(|vertex| crossings.get(&vertex)) {
                 report.add(Kind::Barrier, &format!("site {}", site.id), detail, site.at);
             }
         }
@@ -210,7 +212,7 @@ fn check_fees(sites: &[Site]) -> Result<(), ImportError> {
 }
 
 fn check_size(draft: &Draft) -> Result<(), ImportError> {
-    let total: u128 = draft.edges.iter().map(|Edge { cost, .. }| u128::from(draft.units(cost))).sum();
+    let total: u128 = draft.edges.par_iter().map(|Edge { cost, .. }| u128::from(draft.units(cost))).sum();
     let fault = if total >= TOO_DEAR.into() {
         "the costs are too large to add up exactly; use a larger unit"
     } else if draft.positions.len() as u64 > MAX_VERTICES || draft.edges.len() as u64 > MAX_EDGES {

@@ -16,8 +16,11 @@ use crate::read::place::Place;
 use crate::read::report::{Kind, Report};
 use crate::read::site::Site;
 use crate::{Budget, ImportError};
+use rayon::prelude::*;
 
 const BYTES_PER_TAP: usize = 500;
+/// The streets are cut for so many at a time.
+const SITES_PER_CUT: usize = 1 << 20;
 
 /// Nodes of the streets, each once.
 #[derive(Default)]
@@ -67,26 +70,35 @@ pub fn find<'a>(
         all[point].feet.extend(parts.contains(&streets.pieces[foot.spot.piece].part).then_some(foot));
     }
     streets.keep(&parts, report);
-    let mut found = Vec::new();
     sites.for_each(|(site, point)| all[point].report(site, rules, report));
-    for mut taps in all {
-        budget.go_on()?;
-        // A built drop of a few centimetres has become one node, and still serves its site.
-        let is_built = |foot: &mut Foot| {
-            streets.way_of(foot.spot.piece).role == Role::ExistingDrop
-                && foot.metres > 0.0
-                && foot.metres <= TOUCH_METRES
-        };
-        taps.rim.extend(taps.feet.extract_if(.., is_built).map(|foot| foot.spot));
-        let [drops, rim] = [taps.feet.iter().map(|foot| foot.spot).collect(), taps.rim].map(|spots| {
-            let mut nodes: Vec<_> = spots.into_iter().map(|spot| streets.cut(spot)).collect();
-            nodes.sort_unstable();
-            nodes.dedup();
-            nodes
-        });
-        found.push(Access { drops, rim, is_in_reach: taps.is_in_reach });
+    // A built drop of a few centimetres has become one node, and still serves its site.
+    let is_built = |foot: &mut Foot| {
+        streets.way_of(foot.spot.piece).role == Role::ExistingDrop
+            && foot.metres > 0.0
+            && foot.metres <= TOUCH_METRES
+    };
+    if streets.has(Role::ExistingDrop) {
+        all.par_iter_mut()
+            .for_each(|taps| taps.rim.extend(taps.feet.extract_if(.., is_built).map(|foot| foot.spot)));
     }
-    Ok(found)
+    for some in all.chunks(SITES_PER_CUT) {
+        budget.go_on()?;
+        streets.cut_all(&Vec::from_par_iter(
+            some.par_iter().flat_map_iter(|taps| taps.drops().chain(taps.rim.iter().copied())),
+        ));
+    }
+    let nodes = |spots: &mut dyn Iterator<Item = Spot>| {
+        let mut nodes = Vec::from_iter(spots.filter_map(|spot| streets.node_at(spot)));
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    };
+    let access = |taps: Taps| Access {
+        drops: nodes(&mut taps.drops()),
+        rim: nodes(&mut taps.rim.iter().copied()),
+        is_in_reach: taps.is_in_reach,
+    };
+    Ok(all.into_par_iter().map(access).collect())
 }
 
 /// With the existing cable, and without it.
@@ -191,6 +203,10 @@ fn turns_back(streets: &Streets, segment: Segment, end: usize, near: &[Segment])
 }
 
 impl Taps {
+    fn drops(&self) -> impl Iterator<Item = Spot> {
+        self.feet.iter().map(|foot| foot.spot)
+    }
+
     /// A site gets new drops unless a road is within reach. Existing cable takes none away.
     fn add(&mut self, at: &Place, net: &Net, drops: Drops) -> Result<(), ImportError> {
         let (streets, is_wanted) = (drops.streets, |piece: &Piece| net.contains(&piece.part));

@@ -1,7 +1,7 @@
 //! Sites at one place, such as the flats of a house, share one drop. So they are one *demand point*.
 
 use crate::earth;
-use crate::hashing::HashMap;
+use crate::parallel::firsts;
 use crate::read::place::Place;
 use crate::read::site::{Demand, Site};
 use rayon::prelude::*;
@@ -33,31 +33,30 @@ impl Point {
 
 /// In the order of their first sites, and with the point of each site.
 pub fn of(sites: &[Site]) -> (Vec<Point>, Vec<usize>) {
-    let (mut points, mut numbers) = (Vec::<Point>::new(), HashMap::default());
-    numbers.reserve(sites.len());
-    let mut firsts = Vec::new();
-    let point_of = sites.iter().map(|site| {
-        let demand = site.demand();
-        let key = site.at.filter(|_| demand.is_some()).map(|at| (earth::key(at), &site.outline));
-        let number = key.map_or(points.len(), |key| *numbers.entry(key).or_insert(points.len()));
-        match points.get_mut(number) {
-            Some(point) => {
-                point.demand = point.demand.take().zip(demand).map(|(one, other)| together(one, other));
-                point.is_building |= site.is_building;
-                point.stays |= site.stays;
-            }
-            None => {
-                firsts.push(site);
-                points.push(Point { place: None, demand, is_building: site.is_building, stays: site.stays });
-            }
+    let key = |site: usize| {
+        let site = &sites[site];
+        site.at.filter(|_| site.is_source || !site.is_unwanted).map(|at| (earth::key(at), &site.outline))
+    };
+    let (mut point_of, mut count) = (firsts(sites.len(), key), 0);
+    let point = |site: &Site| Point {
+        place: site.at.map(|at| Place::new(at, &site.outline)),
+        demand: site.demand(),
+        is_building: site.is_building,
+        stays: site.stays,
+    };
+    let own = Vec::from_iter((0..sites.len()).filter(|&site| point_of[site] == site));
+    let mut points = Vec::from_par_iter(own.into_par_iter().map(|site| point(&sites[site])));
+    for (number, site) in sites.iter().enumerate() {
+        if point_of[number] == number {
+            (point_of[number], count) = (count, count + 1);
+            continue;
         }
-        number
-    });
-    let point_of = point_of.collect();
-    points
-        .par_iter_mut()
-        .zip(firsts)
-        .for_each(|(point, site)| point.place = site.at.map(|at| Place::new(at, &site.outline)));
+        point_of[number] = point_of[point_of[number]];
+        let point = &mut points[point_of[number]];
+        point.demand = point.demand.take().zip(site.demand()).map(|(one, other)| together(one, other));
+        point.is_building |= site.is_building;
+        point.stays |= site.stays;
+    }
     (points, point_of)
 }
 

@@ -247,6 +247,29 @@ impl Streets {
         })
     }
 
+    /// As if each were [cut](Self::cut) in turn.
+    pub fn cut_all(&mut self, spots: &[Spot]) {
+        let key = |(turn, &spot): (usize, &Spot)| {
+            self.node_at(spot).is_none().then(|| (spot.piece, centimetres(spot.along), turn))
+        };
+        let mut new = Vec::from_par_iter(spots.par_iter().enumerate().filter_map(key));
+        new.par_sort_unstable();
+        new.dedup_by_key(|&mut (piece, along, _)| (piece, along));
+        let mut turns = Vec::from_par_iter(new.par_iter().map(|own| own.2));
+        turns.par_sort_unstable();
+        let mut nodes = vec![0; spots.len()];
+        turns.iter().zip(self.nodes.len()..).for_each(|(&turn, node)| nodes[turn] = node);
+        self.nodes.par_extend(turns.into_par_iter().map(|turn| spots[turn].at));
+        self.cuts.par_iter_mut().enumerate().for_each(|(piece, cuts)| {
+            let own = new[new.partition_point(|own| own.0 < piece)..].iter().take_while(|own| own.0 == piece);
+            cuts.extend(own.map(|&(_, along, turn)| (along, nodes[turn])));
+        });
+    }
+
+    pub fn node_at(&self, spot: Spot) -> Option<usize> {
+        self.end_at(spot).or_else(|| self.cuts[spot.piece].get(&centimetres(spot.along)).copied())
+    }
+
     /// The nodes on this much of a piece, in order, and how far along it each is.
     pub fn stops(&self, piece: usize, span: RangeInclusive<f64>) -> impl Iterator<Item = (usize, f64)> {
         let cuts = self.cuts[piece].range(centimetres(*span.start())..=centimetres(*span.end()));

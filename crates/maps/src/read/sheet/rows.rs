@@ -29,11 +29,8 @@ pub struct Sheet<'a> {
 }
 
 impl<'a> Sheet<'a> {
-    pub(super) fn add_row(&mut self, number: usize, mut cells: Vec<Value>) {
-        for cell in cells.iter_mut().filter(|cell| cell.text.contains(is_unseen)) {
-            cell.text = cell.text.trim_matches(|letter| is_unseen(letter) || letter == ' ').into();
-        }
-        self.rows.extend(Some(Line { number, cells }).filter(|line| line.filled() > 0));
+    pub(super) fn add_row(&mut self, number: usize, cells: Vec<Value>) {
+        self.rows.extend(tidy_row(number, cells));
     }
 
     /// Once all rows are there. If none has the headings that are needed, the first that is no mere title is the one to mend.
@@ -122,6 +119,14 @@ impl<'a> Sheet<'a> {
     pub fn fault(&self, row: usize, heading: &str, fault: &str) -> ImportError {
         ImportError::in_file(self.file, format!("row {row}, column {}: {fault}", quote(heading)))
     }
+}
+
+/// `None` if it is blank.
+pub(super) fn tidy_row(number: usize, mut cells: Vec<Value>) -> Option<Line> {
+    for cell in cells.iter_mut().filter(|cell| cell.text.contains(is_unseen)) {
+        cell.text = cell.text.trim_matches(|letter| is_unseen(letter) || letter == ' ').into();
+    }
+    Some(Line { number, cells }).filter(|line| line.filled() > 0)
 }
 
 /// The NULs that fill up an export of fixed width, a byte order mark that a program took for text, and what comes along when

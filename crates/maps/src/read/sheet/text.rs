@@ -3,9 +3,9 @@
 use super::cells::{Line, Value, is_number};
 use super::columns::{COST, LATITUDE, LONGITUDE, PRICE, REVENUE, X, Y};
 use super::headings;
-use super::rows::Sheet;
+use super::rows::{Sheet, tidy_row};
 use crate::error::all_or_faults;
-use crate::parallel::in_order;
+use crate::parallel::{batch_size, in_order};
 use crate::read::encoding::{length_of_text, utf_16};
 use crate::{Budget, ImportError};
 use csv::ReaderBuilder;
@@ -37,18 +37,31 @@ pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), Impo
     sheet.has_commas = delimiter == b',';
     let mut reader = reader(text, delimiter);
     let mut number = 0;
-    let mut record = csv::StringRecord::new();
-    while reader.read_record(&mut record).map_err(|error| ImportError::in_file(sheet.file, error))? {
+    // One thread finds the records, and all make their cells.
+    let mut records = Vec::<(usize, csv::StringRecord)>::new();
+    let mut count = 0;
+    loop {
+        records.resize_with(records.len().max(count + 1), Default::default);
+        let (own, record) = &mut records[count];
+        if !reader.read_record(record).map_err(|error| ImportError::in_file(sheet.file, error))? {
+            break;
+        }
         let start = record.position().map_or(0, |start| start.byte() as usize);
         number += 1 + blank_lines_at(text.as_bytes(), start);
+        *own = number;
         let raw = text.get(start..reader.position().byte() as usize).unwrap_or_default();
-        if let Some(column) = open_quote(raw, delimiter) {
+        if let Some(column) = raw.contains('"').then(|| open_quote(raw, delimiter)).flatten() {
+            add_rows(sheet, &records[..count]);
             sheet.take_headings().map_err(|fault| ImportError::in_file(sheet.file, fault))?;
             let heading = sheet.headings.get(column).cloned().unwrap_or_else(|| (column + 1).to_string());
             return Err(sheet.fault(number, &heading, OPEN_QUOTE));
         }
-        sheet.add_row(number, cells(&record));
+        count += 1;
+        if count == batch_size() {
+            add_rows(sheet, &records[..std::mem::take(&mut count)]);
+        }
     }
+    add_rows(sheet, &records[..count]);
     sheet.take_headings().map_err(|fault| ImportError::in_file(sheet.file, fault))?;
     let mut checker = Checker { sheet, delimiter: delimiter.into(), is_damaged, sure_width: usize::MAX };
     checker.sure_width = checker.sure_width();
@@ -67,6 +80,10 @@ pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), Impo
 
 fn reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
     ReaderBuilder::new().has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes())
+}
+
+fn add_rows(sheet: &mut Sheet, records: &[(usize, csv::StringRecord)]) {
+    sheet.rows.extend(in_order(records, |(number, record)| tidy_row(*number, cells(record))).flatten());
 }
 
 fn cells(record: &csv::StringRecord) -> Vec<Value> {
