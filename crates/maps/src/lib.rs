@@ -29,7 +29,7 @@ pub mod variant;
 
 pub use budget::Budget;
 pub use error::ImportError;
-pub use import::{Import, Imported, Refusal};
+pub use import::{Import, Imported, Refusal, Unwritten};
 pub use model::legend::is_of_roads;
 pub use model::notes::{brief_notes, may_lack_notes, notes};
 pub use model::order::ensure_legend_fits;

@@ -69,6 +69,11 @@ pub fn firsts<K: Hash + Eq>(count: usize, key: impl Fn(usize) -> Option<K> + Syn
     firsts
 }
 
+pub fn retain<T: Sync>(items: &mut Vec<T>, keep: impl Fn(&T) -> bool + Sync) {
+    let mut are_kept = Vec::from_par_iter(items.par_iter().map(&keep)).into_iter();
+    items.retain(|_| are_kept.next() == Some(true));
+}
+
 /// Freeing millions of small blocks takes a good part of a second, and nobody need wait for it.
 pub fn drop_aside(value: impl Send + 'static) {
     if rayon::current_num_threads() > 1 {

@@ -5,7 +5,9 @@ import { element, find } from "./dom.js";
 import { answers, ask } from "./questions.js";
 import { forPage } from "./wording.js";
 
-const ROAD_FILES = ["roads", "sites", "tariffs", "barriers"];
+const ROAD_FILES = ["roads", "sites", "exchanges", "tariffs", "barriers"];
+/** These take several files. */
+const IN_PARTS = ["roads", "sites", "exchanges"];
 const COLUMNS = "id name premises revenue lat lon x y serve required source from to cost price status class shape".split(" ");
 const ROAD_NUMBERS = ["reach", "drops", "longest_drop", "snap"];
 const COMPANIONS = ["dbf", "shx", "prj", "cpg"];
@@ -40,7 +42,9 @@ async function datasets([...files], layer) {
 }
 
 async function layer(fields, name) {
-  const [only, other] = await datasets(fields[name].files, fields[`${name}_layer`]?.value);
+  const all = await datasets(fields[name].files, fields[`${name}_layer`]?.value);
+  if (IN_PARTS.includes(name)) return all;
+  const [only, other] = all;
   if (other) throw new Error(`For ${name}, choose one file, or the parts of one Shapefile.`);
   return only;
 }
@@ -76,7 +80,7 @@ async function imported(fields, name, layers, options, signal) {
   const existing = existingRows().map(inputs).map(([{ files }, { value }]) => datasets(files, value));
   request.existing = (await Promise.all(existing)).flat();
   request.columns = Object.fromEntries(COLUMNS.map((column) => [column, fields[`column_${column}`].value.trim() || undefined]));
-  const sent = [...layers.map((each) => request[each]), ...request.existing].filter(Boolean);
+  const sent = [...layers.flatMap((each) => request[each]), ...request.existing].filter(Boolean);
   Object.assign(request, answers(sent.map((file) => file.name)));
   const typed = fields.built.value.split(";").map((status) => status.trim());
   request.built = [...typed.filter(Boolean), ...(request.built ?? [])];
@@ -89,7 +93,7 @@ async function imported(fields, name, layers, options, signal) {
 
 /** By the file that they need, the fields that would be dropped without it. */
 const NEEDS = [
-  [["roads"], "a plan along roads", [...ROAD_NUMBERS, "transit", "roads_layer", "sites_layer"]],
+  [["roads"], "a plan along roads", [...ROAD_NUMBERS, "transit", "keep", "roads_layer", "sites_layer"]],
   [["towns"], "proposed routes between towns", ["price_per_km", "junctions"]],
   [["avoid"], "areas to avoid", ["avoid_layer"]],
   ...["tariffs", "barriers", "towns", "routes"].map((file) => [[file], `a file of ${file}`, [`${file}_layer`]]),
@@ -110,7 +114,8 @@ export async function importAll(fields, signal) {
   if (ROAD_FILES.some(chosen)) {
     if (!chosen("roads") || !chosen("sites")) throw new Error("A plan along roads needs roads and sites.");
     const numbers = ROAD_NUMBERS.filter((name) => fields[name].value).map((name) => [name, +fields[name].value]);
-    const options = { ...Object.fromEntries(numbers), transit: fields.transit.checked };
+    const keep = fields.keep.value.split(";").map((column) => column.trim());
+    const options = { ...Object.fromEntries(numbers), transit: fields.transit.checked, keep: keep.filter(Boolean) };
     instances.push(await imported(fields, stem(chosen("sites")), ROAD_FILES, options, signal));
   }
   if (chosen("routes") && !chosen("towns")) throw new Error("Routes need their towns.");

@@ -42,7 +42,8 @@ class Point:
 def import_map(output: str | Path, *, columns: Mapping[str, str] | None = None, **flags: Any) -> Path:
     """Writes an instance, as `gridwise import` does with these flags, such as `roads`, `sites` and `reach`.
 
-    `existing` may be a list of files. `columns` maps a column, such as `"premises"`, to its heading in your file.
+    `roads`, `sites`, `exchanges` and `existing` may be lists of files.
+    `columns` maps a column, such as `"premises"`, to its heading in your file.
     If it raises `Unanswered`, give each question's `field`, such as `built=["phase=done"]` or `dig="all"`.
     """
     named = [f"{column}={heading}" for column, heading in (columns or {}).items()]

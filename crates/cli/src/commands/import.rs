@@ -4,12 +4,12 @@ use crate::layers::{self, Opened};
 use crate::output;
 use anyhow::{Context, Result};
 use maps::gis::{Dataset, Fields, write};
-use maps::{Budget, Day, Hints, Import, Imported, Refusal, Renames, Rules};
+use maps::{Budget, Day, Hints, Import, Imported, Refusal, Renames, Rules, Unwritten};
 use std::path::PathBuf;
 
 /// Turn roads and sites, or towns and candidate routes, into an instance that keeps their names and places
 ///
-/// A layer is a GeoPackage, a Shapefile (.shp or .zip), GeoJSON, KML, KMZ or a sheet of WKT, in any EPSG system. A sheet is CSV or .xlsx.
+/// A layer is a GeoPackage, a Shapefile (.shp or .zip), GeoJSON, GeoParquet, FlatGeobuf, KML, KMZ or a sheet of WKT, in any EPSG system. A sheet is CSV or .xlsx. Any may be in gzip.
 /// FILE:LAYER picks one of several. A row that cannot be read for sure fails the import, and is named.
 /// With --towns and no --routes, straight routes between neighbours are proposed, and the optimum is over those.
 #[derive(clap::Args)]
@@ -75,14 +75,20 @@ pub struct Args {
 #[command(next_help_heading = "Along roads")]
 #[group(id = "along_roads", conflicts_with = "between_towns")]
 struct Roads {
-    /// An .osm.pbf, or a layer of lines. They are joined where they meet, but not at bridges
+    /// An .osm.pbf, or a layer of lines. They are joined where they meet, but not at bridges.
+    /// It may be given several times, and the files may overlap. FILE:A,B or FILE:*Link takes several layers
     #[arg(long, value_name = "FILE", requires = "sites")]
-    roads: Option<PathBuf>,
+    roads: Vec<PathBuf>,
 
     /// Columns id,name,lat,lon, a layer of points or buildings, or an .osm.pbf's buildings. A site with a `revenue` is
-    /// served only if that pays, unless it is `required`. One with `source` 1 is an exchange, and `premises` says how many it stands for
+    /// served only if that pays, unless it is `required`. One with `source` 1 is an exchange, and `premises` says how many it stands for.
+    /// It may be given several times, and a site that is in two files counts once
     #[arg(long, value_name = "FILE")]
-    sites: Option<PathBuf>,
+    sites: Vec<PathBuf>,
+
+    /// Sites that are all exchanges. It may be given several times
+    #[arg(long, value_name = "FILE")]
+    exchanges: Vec<PathBuf>,
 
     /// Columns class,price and any attributes of the roads. The classes `drop`, `existing`, `connection`, `premise` and `*` are special, and the
     /// price `never` forbids a road [default: a metre costs 1]
@@ -157,24 +163,18 @@ pub fn run(args: Args) -> Result<Exit> {
     peer::Allocator::suit_maps();
     let Args { roads, towns, output, .. } = &args;
     let report = roads.report.clone().unwrap_or_else(|| output.with_extension("report.geojson"));
-    let inputs = [
-        &towns.towns,
-        &towns.routes,
-        &roads.roads,
-        &roads.sites,
-        &roads.tariffs,
-        &args.avoid,
-        &roads.barriers,
-    ];
+    let inputs = [&towns.towns, &towns.routes, &roads.tariffs, &args.avoid, &roads.barriers];
+    let several = [&roads.roads, &roads.sites, &roads.exchanges, &args.existing].into_iter().flatten();
     let inputs: Vec<_> =
-        inputs.into_iter().flatten().chain(&args.existing).map(|path| layers::split(path).0).collect();
+        inputs.into_iter().flatten().chain(several).map(|path| layers::split(path).0).collect();
     output::ensure_usable([output, &report], &Vec::from_iter(&inputs))?;
     let imported = args.import().inspect_err(|error| {
         if let Some(Refusal { questions, .. }) = error.downcast_ref().filter(|_| args.json) {
             println!("{}", serde_json::json!({"questions": questions}));
         }
     })?;
-    output::write(output, |out| out.write_all(imported.file.as_bytes()))?;
+    let mut bytes = 0;
+    output::write(output, |out| imported.file.write(out).map(|own| bytes = own))?;
     eprintln!("{}: {}", output.display(), imported.remarks.join("\n"));
     if let Some(layer) = &imported.report {
         let head = Fields::default().with("name", layer.name);
@@ -185,7 +185,7 @@ pub fn run(args: Args) -> Result<Exit> {
         eprintln!("{}: {} findings, each with its place.", report.display(), layer.rows.len());
     }
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
-    if imported.file.len() > api::MAX_FILE_BYTES {
+    if bytes > api::MAX_FILE_BYTES {
         eprintln!("warning: {}. Take a smaller area, or fewer attributes", api::Upload::too_large());
     }
     Ok(Exit::Done)
@@ -197,7 +197,7 @@ fn given<T: std::str::FromStr<Err = String>>(values: &[String]) -> Result<Option
 }
 
 impl Args {
-    fn import(&self) -> Result<Imported> {
+    fn import(&self) -> Result<Imported<Unwritten>> {
         fn dataset(opened: &Option<Opened>) -> Option<Dataset<'_>> {
             opened.as_ref().map(Opened::dataset)
         }
@@ -209,6 +209,7 @@ impl Args {
         };
         let existing =
             self.existing.iter().map(|path| plan(Opened::new(path)?)).collect::<Result<Vec<_>>>()?;
+        let all = |paths: &[PathBuf]| paths.iter().map(|path| Opened::new(path)).collect::<Result<Vec<_>>>();
         let (crs, decimal_mark) = (given(&self.crs)?, given(&self.decimal_mark).context("--decimal-mark")?);
         let Roads { reach, drops, longest_drop, snap, transit, .. } = self.roads;
         Ok(Import {
@@ -226,8 +227,9 @@ impl Args {
             },
             existing: existing.iter().map(Opened::dataset).collect(),
             avoid: dataset(&open(&self.avoid)?),
-            roads: dataset(&open(&self.roads.roads)?),
-            sites: dataset(&open(&self.roads.sites)?),
+            roads: all(&self.roads.roads)?.iter().map(Opened::dataset).collect(),
+            sites: all(&self.roads.sites)?.iter().map(Opened::dataset).collect(),
+            exchanges: all(&self.roads.exchanges)?.iter().map(Opened::dataset).collect(),
             tariffs: dataset(&open(&self.roads.tariffs)?),
             barriers: dataset(&open(&self.roads.barriers)?),
             rules: Rules { reach, drops, longest_drop, snap, transit },
@@ -237,6 +239,6 @@ impl Args {
             junctions: self.towns.junctions,
             price_per_km: self.towns.price_per_km,
         }
-        .run(&Budget::unlimited())?)
+        .prepare(&Budget::unlimited())?)
     }
 }

@@ -6,6 +6,7 @@ use crate::ImportError;
 use crate::earth;
 use crate::error::quote;
 use crate::join::{Crowded, TOUCH_METRES};
+use crate::parallel::retain;
 use crate::plan::Cover;
 use crate::price::row::{DROP, EXISTING};
 use crate::price::tariffs::Tariffs;
@@ -19,6 +20,7 @@ use crate::read::table::Hints;
 use crate::read::tags::status::{self, Cable};
 use crate::read::tags::{self, CLASS};
 use crate::roads::ways::Ways;
+use rayon::prelude::*;
 use std::collections::BTreeSet;
 
 /// Of one file.
@@ -30,7 +32,7 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
     // A plan may come without its sites.
     let read_sites = || {
         let mut sites = reader.read(file, Purpose::Sites).unwrap_or_default();
-        sites.retain(|site| is_of_plan(&site.attributes.fields()));
+        retain(&mut sites, |site| is_of_plan(&site.attributes.fields()));
         sites
     };
     let (mut sites, mut cables) = (if has_only_sites { read_sites() } else { Vec::new() }, Vec::new());
@@ -42,11 +44,11 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
             reader.account(file.file),
         );
         cables = tags::read_all(cables, file.file.name, reader.budget)?;
-        if cables.is_empty() || cables.iter().any(|(_, cable)| is_of_plan(&cable.attributes.fields())) {
+        if cables.is_empty() || cables.par_iter().any(|(_, cable)| is_of_plan(&cable.attributes.fields())) {
             sites = read_sites();
         }
     }
-    let kept = sites.iter().map(|site| site.attributes.fields()).filter(|site| !is_dropped(site));
+    let kept = sites.par_iter().map(|site| site.attributes.fields()).filter(|site| !is_dropped(site));
     let ducts = kept.filter_map(|mut site| unused_duct::take(&mut site)).collect::<Result<BTreeSet<_>, _>>();
     let in_head = || gis::facts(file.file.bytes, &[UNUSED_DUCT]).text(&[UNUSED_DUCT]);
     let ducts = match cables.is_empty().then(in_head).flatten() {
@@ -57,8 +59,8 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
         let duct = Source { bytes: duct, ..file.file }.into();
         cables.extend(Reader::plain(reader.budget).read_near(&duct, Purpose::Cables, region)?);
     }
-    let customers = sites.into_iter().filter_map(Customer::of).collect();
-    cables.retain(|(_, cable)| !is_dropped(&cable.attributes.fields()));
+    let customers = sites.into_par_iter().filter_map(Customer::of).collect();
+    retain(&mut cables, |(_, cable)| !is_dropped(&cable.attributes.fields()));
     Ok((cables, customers))
 }
 
@@ -151,7 +153,8 @@ pub fn require_owners(
     };
     let all = names.iter().zip(files).flat_map(|(name, cables)| cables.iter().map(move |own| (name, own)));
     let all = all.zip(statuses.iter().flatten());
-    let (mut doubtful, sure): (Vec<_>, Vec<_>) = all.partition(|((_, (_, cable)), _)| is_doubtful(cable));
+    let (mut doubtful, sure): (Vec<_>, Vec<_>) =
+        Vec::from_iter(all).into_par_iter().partition(|((_, (_, cable)), _)| is_doubtful(cable));
     doubtful.retain(|(_, status)| !matches!(status, Status::Absent(_)));
     let sure =
         sure.iter().filter(|_| !doubtful.is_empty()).flat_map(|((_, (geometry, _)), _)| &geometry.parts);

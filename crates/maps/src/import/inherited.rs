@@ -5,6 +5,7 @@
 use crate::earth::{self, Plane};
 use crate::hashing::{HashMap, HashSet};
 use crate::join::{Crowded, Index, TOUCH_METRES};
+use crate::parallel::in_order;
 use crate::price::row::{DROP, LINK};
 use crate::read::gis::{Feature, Fields, Geometry, OF_ROAD, ROAD_PREFIX, is_of_plan};
 use crate::read::sheet::renames::STATUS;
@@ -22,28 +23,31 @@ pub fn settle(
     hints: &Hints,
 ) -> Result<HashSet<String>, Crowded> {
     let (mut open, mut on_roads, mut on_drops) = (BTreeSet::new(), Vec::new(), HashSet::default());
-    for (number, (_, cable)) in cables.iter().enumerate() {
+    // The columns that are in doubt, and whether the cable is on a road, unless it is a drop.
+    let doubts = |(_, cable): &(Geometry, Feature)| {
         let fields = cable.attributes.fields();
-        if !is_of_plan(&fields) || progress::was_there(&fields) || fields.text(&["metres"]).is_none() {
-            continue;
-        }
+        (is_of_plan(&fields) && !progress::was_there(&fields)).then(|| fields.cell("metres"))??;
         let (names, listed) = (progress::others(&fields, hints).map(|own| own.0), progress::listed(&fields));
-        match (listed, fields.text(&["class"]).as_deref()) {
-            (None, Some(DROP)) => on_drops.extend(names),
-            (None, Some(LINK)) => {
-                open.extend(names);
-                on_roads.push((number, false));
-            }
-            (listed, _) => {
-                let is_open = |name: &String| match &listed {
-                    Some(listed) => {
-                        is_named(name, hints) && listed.iter().any(|own| is_heading_of(name, own))
-                    }
-                    None => true,
+        Some(match (listed, fields.cell("class").as_deref()) {
+            (None, Some(DROP)) => (names.collect(), None),
+            (None, Some(LINK)) => (names.collect(), Some(false)),
+            (None, _) => (names.collect(), Some(true)),
+            (Some(listed), _) => {
+                let is_open = |name: &String| {
+                    is_named(name, hints) && listed.iter().any(|own| is_heading_of(name, own))
                 };
-                open.extend(names.filter(is_open));
-                on_roads.push((number, true));
+                (Vec::from_iter(names.filter(is_open)), Some(true))
             }
+        })
+    };
+    for (number, own) in in_order(cables, doubts).enumerate() {
+        match own {
+            Some((names, Some(is_on_road))) => {
+                open.extend(names);
+                on_roads.push((number, is_on_road));
+            }
+            Some((names, None)) => on_drops.extend(names),
+            None => {}
         }
     }
     if open.is_empty() {

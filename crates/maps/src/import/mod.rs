@@ -6,9 +6,10 @@ mod inherited;
 mod kept;
 mod request;
 mod roads;
+mod sites;
 mod towns;
 
-pub use request::{Import, Imported, Refusal};
+pub use request::{Import, Imported, Refusal, Unwritten};
 
 use crate::error::quote;
 use crate::read::gis::CRS_FLAG;
@@ -22,6 +23,11 @@ use crate::{Budget, ImportError};
 impl Import<'_> {
     /// An option that does not apply is refused, and not ignored.
     pub fn run(&self, budget: &Budget) -> Result<Imported, Refusal> {
+        self.prepare(budget).map(Imported::in_memory)
+    }
+
+    /// The same, for a file that goes straight to a disk.
+    pub fn prepare(&self, budget: &Budget) -> Result<Imported<Unwritten>, Refusal> {
         let ledger = Ledger::default();
         self.run_with(&ledger, budget).map_err(|fault| {
             let questions = ledger.questions();
@@ -31,26 +37,27 @@ impl Import<'_> {
         })
     }
 
-    fn run_with(&self, ledger: &Ledger, budget: &Budget) -> Result<Imported, ImportError> {
+    fn run_with(&self, ledger: &Ledger, budget: &Budget) -> Result<Imported<Unwritten>, ImportError> {
         let is_for_roads = self.tariffs.is_some()
             || self.barriers.is_some()
             || !self.keep.is_empty()
+            || !self.exchanges.is_empty()
             || self.rules != Rules::default();
         let is_for_proposals = self.junctions || self.price_per_km.is_some();
         let files = [
-            (Form::SITES, &self.sites),
-            (Form::TOWNS, &self.towns),
-            (Form::ROUTES, &self.routes),
-            (Form::TARIFFS, &self.tariffs),
+            (Form::SITES, self.sites.first()),
+            (Form::TOWNS, self.towns.as_ref()),
+            (Form::ROUTES, self.routes.as_ref()),
+            (Form::TARIFFS, self.tariffs.as_ref()),
         ];
-        let files = files.into_iter().filter_map(|(form, file)| file.as_ref().map(|_| form));
+        let files = files.into_iter().filter_map(|(form, file)| file.map(|_| form));
         let existing = self.towns.as_ref().and(self.existing.first()).map(|_| Form::EXISTING);
         let forms = Vec::from_iter(files.chain(existing));
         self.hints.columns.check(&forms)?;
         self.check_named_files()?;
-        let imported = match (&self.roads, &self.sites, &self.towns) {
-            (Some(roads), Some(sites), None) if self.routes.is_none() && !is_for_proposals => {
-                self.along_roads(roads, sites, ledger, budget)
+        let imported = match (self.roads.first(), self.sites.first(), &self.towns) {
+            (Some(_), Some(_), None) if self.routes.is_none() && !is_for_proposals => {
+                self.along_roads(ledger, budget)
             }
             (None, None, Some(towns)) if !is_for_roads && (self.routes.is_none() || !is_for_proposals) => {
                 self.between_towns(towns, ledger, budget)
@@ -90,9 +97,10 @@ impl Import<'_> {
     }
 
     fn check_named_files(&self) -> Result<(), ImportError> {
-        let all =
-            [&self.roads, &self.sites, &self.tariffs, &self.barriers, &self.avoid, &self.towns, &self.routes];
-        let files = Vec::from_iter(all.into_iter().flatten().chain(&self.existing).map(|own| own.file.name));
+        let single =
+            [&self.tariffs, &self.barriers, &self.avoid, &self.towns, &self.routes].into_iter().flatten();
+        let several = [&self.roads, &self.sites, &self.exchanges, &self.existing].into_iter().flatten();
+        let files = Vec::from_iter(single.chain(several).map(|own| own.file.name));
         let of_system = self.hints.crs.as_ref().and_then(|given| given.stranger(&files));
         match of_system.or(self.hints.decimal_mark.as_ref().and_then(|given| given.stranger(&files))) {
             Some(name) => Err(ImportError(format!("no file of this import is called {}", quote(name)))),

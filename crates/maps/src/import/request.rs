@@ -1,11 +1,14 @@
 //! What an import is given, from the command line or the page, and what it gives back.
 
 use crate::Budget;
+use crate::model::draft::Draft;
+use crate::parallel::drop_aside;
 use crate::read::gis::write::Layer;
 use crate::read::gis::{Dataset, Reader};
 use crate::read::ledger::Ledger;
 use crate::read::table::Hints;
 use crate::roads::rules::Rules;
+use std::io;
 
 /// Either `roads` and `sites`, or `towns`.
 #[derive(Default)]
@@ -18,8 +21,11 @@ pub struct Import<'a> {
     pub existing: Vec<Dataset<'a>>,
     pub avoid: Option<Dataset<'a>>,
 
-    pub roads: Option<Dataset<'a>>,
-    pub sites: Option<Dataset<'a>>,
+    /// The files of each of these three may overlap.
+    pub roads: Vec<Dataset<'a>>,
+    pub sites: Vec<Dataset<'a>>,
+    /// Sites that are all exchanges.
+    pub exchanges: Vec<Dataset<'a>>,
     pub tariffs: Option<Dataset<'a>>,
     /// Rivers and railways, besides those of an extract of OpenStreetMap that has the roads.
     pub barriers: Option<Dataset<'a>>,
@@ -48,9 +54,9 @@ impl Import<'_> {
 }
 
 #[derive(Default)]
-pub struct Imported {
+pub struct Imported<F = String> {
     /// A SteinLib file.
-    pub file: String,
+    pub file: F,
     /// What was read and joined, and whether the routes were only proposed.
     pub remarks: Vec<String>,
     /// What may be a mistake in the files.
@@ -59,6 +65,30 @@ pub struct Imported {
     pub obstacle: Option<String>,
     /// What was skipped, joined or out of reach, if the import was of roads.
     pub report: Option<Layer>,
+}
+
+/// A country's file is gigabytes, and need not be in memory.
+pub struct Unwritten {
+    pub(super) draft: Draft,
+    pub(super) name: String,
+}
+
+impl Unwritten {
+    /// Returns how many bytes it has.
+    pub fn write(self, out: &mut dyn io::Write) -> io::Result<usize> {
+        let bytes = self.draft.write(&self.name, out);
+        drop_aside(self.draft);
+        bytes
+    }
+}
+
+impl Imported<Unwritten> {
+    pub(super) fn in_memory(self) -> Imported {
+        let Self { file: Unwritten { draft, name }, remarks, warnings, obstacle, report } = self;
+        let file = draft.file(&name);
+        drop_aside(draft);
+        Imported { file, remarks, warnings, obstacle, report }
+    }
 }
 
 /// Why there is no instance.

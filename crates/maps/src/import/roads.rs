@@ -1,9 +1,8 @@
 //! A road network and the sites beside it become an instance file.
 
 use super::kept::Kept;
-use super::request::{Import, Imported};
+use super::request::{Import, Imported, Unwritten};
 use super::{customers, existing};
-use crate::hashing::HashSet;
 use crate::model::legend::Entry;
 use crate::model::survey::{Drafted, Survey};
 use crate::parallel::drop_aside;
@@ -11,49 +10,51 @@ use crate::price::avoid::Areas;
 use crate::price::barriers::Barriers;
 use crate::price::ground::Ground;
 use crate::price::tariffs::Tariffs;
-use crate::read::gis::{Dataset, Format, Purpose, Region};
+use crate::read::gis::{Dataset, Format, Purpose, Region, Tiles};
 use crate::read::ledger::Ledger;
-use crate::read::report::{Kind, Report, report_layer};
+use crate::read::report::{Report, report_layer};
 use crate::read::sheet::columns::Form;
-use crate::read::site::Site;
-use crate::read::sites::Sites;
-use crate::read::table::{DecimalMark, Table};
+use crate::read::table::Table;
 use crate::read::{kinds, tags};
 
 use crate::roads::streets::Streets;
 use crate::roads::ways;
-use crate::{Budget, ImportError, earth};
+use crate::{Budget, ImportError};
 
 const OSM_CREDIT: &str = "© OpenStreetMap contributors, ODbL.";
 
 impl Import<'_> {
     pub(crate) fn along_roads(
         &self,
-        roads: &Dataset,
-        sites: &Dataset,
         ledger: &Ledger,
         budget: &Budget,
-    ) -> Result<Imported, ImportError> {
+    ) -> Result<Imported<Unwritten>, ImportError> {
         self.rules.check()?;
         let (reader, mut report) = (self.reader(ledger, budget), Report::default());
-        let is_osm = |dataset: &&Dataset| Format::of(dataset.file.bytes) == Some(Format::Osm);
-        let credit = [roads, sites].iter().any(is_osm).then_some(OSM_CREDIT);
-        let mut sites = Sites::read(sites, Form::SITES, &self.hints, reader)?;
+        let is_osm = |dataset: &Dataset| Format::of(dataset.file.bytes) == Some(Format::Osm);
+        let credit = self.roads.iter().chain(&self.sites).any(is_osm).then_some(OSM_CREDIT);
         let mut kept = Kept::new(&self.keep, &self.hints);
-        kept.of_sites(&mut sites);
-        let has_commas = sites.table.places_have(DecimalMark::Comma);
+        let (mut sites, has_commas) = self.read_sites(reader, &mut kept, &mut report)?;
         let read_tariffs = |dataset| {
             let table = Table::read(dataset, Form::TARIFFS, Purpose::Roads, &self.hints, reader)?;
             Tariffs::read(table.beside_places(has_commas), budget)
         };
         let tariffs = self.tariffs.as_ref().map_or(Ok(Tariffs::flat()), read_tariffs)?;
 
-        let mut sites = tidy(sites, &mut report);
         let region = Region::of(sites.iter().filter_map(|site| site.at));
         let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
         let mut ways = ways::Ways::default();
-        ways.add_roads(roads, reader, &self.hints, &tariffs, &areas, &mut report)?;
-        let public = if is_osm(&roads) { ways.ways.len() } else { 0 };
+        let (mut private, findings) = (Vec::new(), report.findings.len());
+        for roads in Tiles::of(&self.roads, budget)?.iter() {
+            let first = ways.ways.len();
+            ways.add_roads(&roads, reader, &self.hints, &tariffs, &areas, &mut report)?;
+            private.extend((!is_osm(&roads)).then_some(first..ways.ways.len()));
+        }
+        drop_aside(std::mem::take(&mut ways.drawn));
+        if ways.lines.is_empty() {
+            return Err(report.no_roads(&self.roads[0], findings));
+        }
+        let first_cable = ways.ways.len();
         let cables = self.existing.iter().map(|file| existing::read(file, reader, &region));
         let (mut cables, earlier): (Vec<_>, Vec<_>) = cables.collect::<Result<_, _>>()?;
         let statuses = self.existing.iter().zip(&mut cables).map(|(file, cables)| {
@@ -67,13 +68,13 @@ impl Import<'_> {
             let added = ways.add_existing(cables, statuses, &tariffs, &mut report);
             added.map_err(|fault| ImportError::in_file(existing.file.name, fault))?;
         }
-        kept.of_lines(&mut ways.ways[public..], &tariffs);
+        private.push(first_cable..ways.ways.len());
+        private.into_iter().for_each(|own| kept.of_lines(&mut ways.ways[own], &tariffs));
         kept.check()?;
-        let mut barriers = if is_osm(&roads) {
-            reader.read_all(roads, Purpose::Barriers)?
-        } else {
-            std::mem::take(&mut ways.barriers)
-        };
+        let mut barriers = std::mem::take(&mut ways.barriers);
+        for roads in self.roads.iter().filter(|own| is_osm(own)) {
+            barriers.extend(reader.read_all(roads, Purpose::Barriers)?);
+        }
         if let Some(dataset) = &self.barriers {
             let mut given = reader.read_near(dataset, Purpose::Barriers, &region)?;
             tags::name_classes(
@@ -113,26 +114,13 @@ impl Import<'_> {
             .legend
             .iter()
             .filter_map(|entry| if let Entry::Finding(found) = entry { Some(found) } else { None });
-        let (report, file) = rayon::join(|| Some(report_layer(findings)), || draft.file(self.name));
-        drop_aside(draft);
-        Ok(Imported { file, remarks, warnings, obstacle: None, report })
+        let report = Some(report_layer(findings));
+        Ok(Imported {
+            file: Unwritten { draft, name: self.name.into() },
+            remarks,
+            warnings,
+            obstacle: None,
+            report,
+        })
     }
-}
-
-/// Gives each an id of its own.
-fn tidy(sites: Sites, report: &mut Report) -> Vec<Site> {
-    let (twins, mut all) = (sites.twins(), sites.all);
-    drop_aside(sites.table.rows);
-    all.iter_mut().for_each(|site| site.at = site.at.map(earth::to_centimetres));
-    let mut ids: HashSet<_> = all.iter().filter(|_| !twins.is_empty()).map(|site| site.id.clone()).collect();
-    for [twin, _] in twins {
-        let Site { id, at, .. } = &mut all[twin];
-        let mut own = format!("{id}#{}", twin + 1);
-        while !ids.insert(own.clone()) {
-            own.push('#');
-        }
-        report.add(Kind::Renamed, &format!("site {id}"), format!("its id is taken, so it is {own}"), *at);
-        *id = own;
-    }
-    all
 }

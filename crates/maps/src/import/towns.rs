@@ -1,6 +1,6 @@
 //! Towns and candidate routes, as sheets or layers, become an instance file.
 
-use super::request::{Import, Imported};
+use super::request::{Import, Imported, Unwritten};
 use crate::amounts::decimal;
 use crate::earth;
 use crate::error::{quote, quote_all};
@@ -53,7 +53,7 @@ impl Import<'_> {
         towns: &Dataset,
         ledger: &Ledger,
         budget: &Budget,
-    ) -> Result<Imported, ImportError> {
+    ) -> Result<Imported<Unwritten>, ImportError> {
         let (reader, mut words) = (self.reader(ledger, budget), Words::default());
         let (towns, signs) = budget.for_now(|| self.read_towns(towns, &mut words, reader))?;
         let mut network = Network::new(towns);
@@ -74,11 +74,11 @@ impl Import<'_> {
         let mut draft = network.draft(words.notes);
         draft.legend.extend(words.legend);
         Ok(Imported {
-            file: draft.file(self.name),
             remarks,
             warnings: Vec::from_iter(is_in_km.then(|| warning.into())),
             obstacle: draft.obstacle(&draft.cut_off()),
             report: None,
+            file: Unwritten { draft, name: self.name.into() },
         })
     }
 

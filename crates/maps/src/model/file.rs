@@ -6,20 +6,43 @@ use super::{order, stamp};
 use crate::parallel::in_chunks;
 use crate::read::site::Demand;
 use std::fmt::{self, Write};
+use std::io;
+
+const END: &str = "END\n";
+/// Most lines of a graph are shorter.
+const LINE_BYTES: usize = 40;
 
 impl Draft {
     pub fn file(&self, name: &str) -> String {
+        let mut file = Vec::new();
+        self.write(name, &mut file).expect("memory takes any bytes");
+        String::from_utf8(file).expect("only text was written")
+    }
+
+    /// Returns how many bytes it has.
+    pub fn write(&self, name: &str, out: &mut dyn io::Write) -> io::Result<usize> {
         let name: String = name.chars().filter(|&letter| letter != '"' && !letter.is_control()).collect();
-        let mut file = "33D32945 STP File, STP Format Version 1.0\n".to_owned();
-        let head = format!("Comment\nName \"{name}\"\nCreator \"gridwise\"");
         let ends = self.edges.iter().map(|edge| edge.ends.map(|end| end as u32 + 1));
-        let head =
-            order::comment(&self.legend, ends).into_iter().fold(head, |head, line| head + "\n" + &line);
-        add_section(&mut file, &head, &self.legend, |out, entry| writeln!(out, "{entry}"));
-        let graph = file.len();
+        // The graph comes last, but the comments have its digest.
+        let (order, graph) = rayon::join(|| order::comment(&self.legend, ends), || self.graph());
+        let order = order.map(|line| line + "\n").unwrap_or_default();
+        let head = format!(
+            "33D32945 STP File, STP Format Version 1.0\n\nSECTION Comment\nName \"{name}\"\nCreator \"gridwise\"\n{order}"
+        );
+        let is_stamped =
+            self.legend.iter().any(|entry| matches!(entry, Entry::Recipe(_) | Entry::VariantOf(_)));
+        let stamp = is_stamped.then(|| stamp::line(&graph));
+        let legend = in_chunks(&self.legend, |entries| lines(entries, |out, entry| writeln!(out, "{entry}")));
+        let mut all = [head].into_iter().chain(legend).chain(stamp).chain([END.into()]).chain(graph);
+        all.try_fold(0, |bytes, text| out.write_all(text.as_bytes()).map(|()| bytes + text.len()))
+    }
+
+    /// All that follows the comments, in blocks of whole lines.
+    fn graph(&self) -> Vec<String> {
+        let mut file = Vec::new();
         let head = format!("Graph\nNodes {}\nEdges {}", self.positions.len(), self.edges.len());
         add_section(&mut file, &head, &self.edges, |out, Edge { ends: [from, to], cost }| match cost {
-            Cost::Units(units) => writeln!(out, "E {} {} {}", from + 1, to + 1, self.scale.format(*units)),
+            Cost::Units(units) => writeln!(out, "E {} {} {}", from + 1, to + 1, self.scale.amount(*units)),
             Cost::Exact(amount) => writeln!(out, "E {} {} {amount}", from + 1, to + 1),
         });
         let head = format!("Terminals\nTerminals {}", self.demands.len());
@@ -33,33 +56,33 @@ impl Draft {
             let head = format!("Groups\nGroups {}", groups.len());
             add_section(&mut file, &head, &groups, |out, &site| writeln!(out, "G {}", site + 1));
         }
-        let places = Vec::from_iter(self.positions.placed().map(|(vertex, at)| (vertex + 1, at)));
-        if !places.is_empty() {
-            add_section(&mut file, "Coordinates", &places, |out, (vertex, [x, y])| {
-                writeln!(out, "DD {vertex} {x} {y}")
+        let placed = Vec::from_iter(self.positions.placed().map(|(vertex, _)| vertex as u32));
+        if !placed.is_empty() {
+            add_section(&mut file, "Coordinates", &placed, |out, &vertex| {
+                let [x, y] = self.positions[vertex as usize].unwrap_or_default();
+                writeln!(out, "DD {} {x} {y}", vertex + 1)
             });
         }
-        file += "\nEOF\n";
-        if self.legend.iter().any(|entry| matches!(entry, Entry::Recipe(_) | Entry::VariantOf(_))) {
-            stamp::add(&mut file, graph);
-        }
+        file.push("\nEOF\n".into());
         file
     }
 }
 
 /// `head` is its title, and any lines before those of the items.
 fn add_section<I: Sync>(
-    file: &mut String,
+    file: &mut Vec<String>,
     head: &str,
     items: &[I],
     line: impl Fn(&mut String, &I) -> fmt::Result + Sync,
 ) {
-    let lines = |items: &[I]| {
-        let mut text = String::new();
-        items.iter().try_for_each(|item| line(&mut text, item)).expect("a string takes any text");
-        text
-    };
-    file.extend(["\nSECTION ", head, "\n"]);
-    file.extend(in_chunks(items, lines));
-    file.push_str("END\n");
+    file.push(format!("\nSECTION {head}\n"));
+    // A copy has no room to spare.
+    file.extend(in_chunks(items, |items| lines(items, &line).as_str().to_owned()));
+    file.push(END.into());
+}
+
+fn lines<I>(items: &[I], line: impl Fn(&mut String, &I) -> fmt::Result) -> String {
+    let mut text = String::with_capacity(LINE_BYTES * items.len());
+    items.iter().try_for_each(|item| line(&mut text, item)).expect("a string takes any text");
+    text
 }

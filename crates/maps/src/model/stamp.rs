@@ -2,14 +2,18 @@
 //! tells of, or were edited by hand.
 
 use super::text;
+use rayon::prelude::*;
 
 const PREFIX: &str = "#stamp ";
+const BLOCKS_AT_ONCE: usize = 256;
 const END_OF_COMMENTS: &str = "END\n";
 
-/// `file` is as a draft writes it, and its comments end at `graph`.
-pub fn add(file: &mut String, graph: usize) {
-    let line = format!("{PREFIX}{}\n", digest(&file.as_bytes()[graph..]));
-    file.insert_str(graph - END_OF_COMMENTS.len(), &line);
+/// The last of the comments. `graph` is all that follows them, in blocks of whole lines.
+pub fn line(graph: &[String]) -> String {
+    let batches = graph.chunks(BLOCKS_AT_ONCE);
+    let blocks =
+        batches.flat_map(|some| Vec::from_par_iter(some.par_iter().map(|block| plain(block.as_bytes()))));
+    format!("{PREFIX}{}\n", digest(blocks))
 }
 
 /// `None` for a file that has none.
@@ -19,22 +23,21 @@ pub fn fits(file: &[u8]) -> Option<bool> {
         rest.split_inclusive(|byte| b"\r\n".contains(byte)).inspect(|line| rest = &rest[line.len()..]);
     let stated = &lines.next()?[PREFIX.len()..];
     _ = lines.find(|line| line.trim_ascii() == END_OF_COMMENTS.trim().as_bytes());
-    Some(stated.trim_ascii() == digest(rest).as_bytes())
+    Some(stated.trim_ascii() == digest(text::in_blocks(rest, plain)).as_bytes())
 }
 
 /// It is the same with any line endings and comments.
-fn digest(graph: &[u8]) -> String {
-    let plain = |block| {
-        let (lines, mut plain) = (text::lines(block), Vec::new());
-        for line in
-            lines.map(<[u8]>::trim_ascii).filter(|line| line.first().is_some_and(|&first| first != b'#'))
-        {
-            plain.extend_from_slice(line);
-            plain.push(b'\n');
-        }
-        plain
-    };
+fn plain(block: &[u8]) -> Vec<u8> {
+    let mut plain = Vec::with_capacity(block.len());
+    for line in text::lines(block).filter(|line| line.first().is_some_and(|&first| first != b'#')) {
+        plain.extend_from_slice(line);
+        plain.push(b'\n');
+    }
+    plain
+}
+
+fn digest(blocks: impl Iterator<Item = Vec<u8>>) -> String {
     let mut hasher = blake3::Hasher::new();
-    text::in_blocks(graph, plain).for_each(|plain| _ = hasher.update(&plain));
+    blocks.for_each(|plain| _ = hasher.update(&plain));
     hasher.finalize().to_hex()[..32].to_owned()
 }

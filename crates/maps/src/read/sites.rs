@@ -13,8 +13,9 @@ use super::{addresses, exchanges};
 use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::error::quote;
-use crate::hashing::HashMap;
+use crate::parallel::firsts;
 use geo::Centroid;
+use rayon::prelude::*;
 use steiner::format::Amount;
 
 const BYTES_PER_ROW: usize = 800;
@@ -91,20 +92,6 @@ impl<'a> Sites<'a> {
         Ok(Self { all, table, doubt_of_axes })
     }
 
-    /// Each site whose id an earlier one has, and that one. A row that is no premise comes last.
-    pub fn twins(&self) -> Vec<[usize; 2]> {
-        let mut firsts = HashMap::default();
-        firsts.reserve(self.all.len());
-        for (own, site) in
-            self.all.iter().enumerate().filter(|(_, site)| !site.is_unwanted || site.premises != Some(0))
-        {
-            firsts.entry(&site.id).or_insert(own);
-        }
-        let pairs =
-            self.all.iter().enumerate().map(|(own, site)| [own, *firsts.entry(&site.id).or_insert(own)]);
-        pairs.filter(|[own, first]| own != first).collect()
-    }
-
     /// For when other files name them by their ids.
     pub fn require_ids(&self) -> Result<(), ImportError> {
         let table = &self.table;
@@ -117,10 +104,23 @@ impl<'a> Sites<'a> {
             id if id.text.is_empty() => Err(id.expected("an id")),
             _ => Ok(()),
         })?;
-        let Some(&[own, first]) = self.twins().first() else { return Ok(()) };
+        let Some(&[own, first]) = twins(&self.all).first() else { return Ok(()) };
         let (id, first) = (table.cell(&table.rows[own], ID), table.row_name(table.rows[first].number));
         Err(id.fault(&format!("{} is also the id in {first}", quote(id.text))))
     }
+}
+
+/// Each site whose id an earlier one has, and that one. A row that is no premise comes last.
+pub fn twins(all: &[Site]) -> Vec<[usize; 2]> {
+    let is_premise = |&own: &usize| !all[own].is_unwanted || all[own].premises != Some(0);
+    let (mut order, others): (Vec<_>, Vec<_>) = (0..all.len()).into_par_iter().partition(is_premise);
+    order.extend(others);
+    let firsts = firsts(all.len(), |turn| Some(&all[order[turn]].id));
+    let mut pairs = Vec::from_iter(
+        order.iter().zip(firsts).map(|(&own, first)| [own, order[first]]).filter(|[own, first]| own != first),
+    );
+    pairs.sort_unstable();
+    pairs
 }
 
 impl Reading<'_> {

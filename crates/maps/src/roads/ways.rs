@@ -4,7 +4,7 @@ use super::junctions::Ends;
 use super::lines::{Road, Sorted, Sorter, unnamed};
 use crate::earth::{self, Position};
 use crate::error::{first_few, quote};
-use crate::hashing::HashSet;
+use crate::hashing::{HashSet, Hasher};
 use crate::join::Line;
 use crate::parallel::drop_aside;
 use crate::price::avoid::Areas;
@@ -62,6 +62,8 @@ pub struct Ways {
     pub closed: Vec<Barrier>,
     /// The rivers and railways among the lines of a layer.
     pub barriers: Vec<(Geometry, Feature)>,
+    /// The course, class, level and price of each road so far.
+    pub drawn: HashSet<(Vec<[u64; 2]>, String, Level, u64)>,
 }
 
 impl Ways {
@@ -76,11 +78,10 @@ impl Ways {
     ) -> Result<(), ImportError> {
         let (is_osm, mut layer) =
             (Format::of(dataset.file.bytes) == Some(Format::Osm), reader.roads(dataset)?);
-        let (mut unpriced, mut words, first) =
-            (HashSet::default(), HashSet::default(), report.findings.len());
+        let (mut unpriced, mut words, first) = (HashSet::default(), HashSet::default(), self.ways.len());
         let twins: HashSet<_> =
             layer.twins.into_iter().map(|at| earth::key(earth::to_centimetres(at))).collect();
-        let mut drawn = HashSet::default();
+        self.drawn.reserve(layer.features.len());
         let has_highways = tags::has_highways(&layer.features);
         let account = reader.account(dataset.file);
         tags::name_classes(layer.features.iter_mut().filter(|_| !is_osm), &hints.columns, account);
@@ -128,8 +129,8 @@ impl Ways {
                 };
                 let (mut parts, mut polylines, mut inside) =
                     (tidy(geometry.parts, &name, report), Vec::new(), None);
-                // Some layers have a street once for each direction of its traffic, and it is still one road.
-                parts.retain(|part| drawn.insert((course(part), class.clone(), level, price.to_bits())));
+                // Some layers have a street once for each direction of its traffic, and files overlap. It is still one road.
+                parts.retain(|part| self.drawn.insert((course(part), class.clone(), level, price.to_bits())));
                 for polyline in &parts {
                     let (runs, at) = areas.clip(polyline.clone())?;
                     reader.budget.spend(BYTES_PER_RUN * runs.len().saturating_sub(1))?;
@@ -161,16 +162,19 @@ impl Ways {
         if let Some(ends) = &sorter.ends {
             ends.part(&mut self.lines, marked);
         }
-        drop_aside((layer.features, drawn));
-        if !is_osm {
+        if layer.features.is_empty() {
+            account.warn("it has no roads");
+        }
+        drop_aside(layer.features);
+        if !is_osm && first < self.ways.len() {
             // The rarest first, since a word that is no class is among those.
-            let mut classes = IndexMap::<_, usize>::new();
-            self.ways.iter().for_each(|way| *classes.entry(&way.class).or_default() += 1);
+            let mut classes = IndexMap::<_, usize, Hasher>::default();
+            self.ways[first..].iter().for_each(|way| *classes.entry(&way.class).or_default() += 1);
             let classes = classes.sorted_by(|_, one, _, other| one.cmp(other));
             let classes = first_few(classes.map(|(class, count)| format!("{} ({count})", quote(class))));
             account.say(format!("its roads have the classes {classes}"));
         }
-        if self.lines.is_empty() { Err(report.no_roads(dataset, first)) } else { Ok(()) }
+        Ok(())
     }
 
     /// It needs no digging, so it may run through an area to avoid.

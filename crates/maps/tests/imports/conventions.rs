@@ -19,8 +19,8 @@ pub fn in_systems(roads: &[u8], sites: &str, systems: &str) -> Result<f64, Strin
     let [roads, sites] = [("in/roads", roads), ("sites", sites.as_bytes())]
         .map(|(name, bytes)| Some(Source { name, bytes }.into()));
     cost(Import {
-        roads,
-        sites,
+        roads: Vec::from_iter(roads),
+        sites: Vec::from_iter(sites),
         hints: Hints { crs: Some(systems.parse()?), ..Hints::default() },
         ..Import::default()
     })

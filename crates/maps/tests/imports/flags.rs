@@ -70,8 +70,8 @@ fn several_folders_may_be_asked_for() {
     .concat());
     let (part, roads) = (|layer| Dataset { layer: Some(layer), ..dataset(&file) }, block().roads);
     let import = Import {
-        roads: Some(dataset(&roads)),
-        sites: Some(part("sites,new")),
+        roads: vec![dataset(&roads)],
+        sites: vec![part("sites,new")],
         existing: vec![part("planned")],
         ..Import::default()
     };
@@ -86,8 +86,8 @@ fn a_geopackage_of_over_2_gib_is_read_where_it_lies() {
     let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("large.gpkg");
     std::fs::write(&path, small).unwrap();
     let import = |path| Import {
-        roads: Some(Dataset { path, ..dataset(&large) }),
-        sites: Some(dataset(files::SITES.as_bytes())),
+        roads: vec![Dataset { path, ..dataset(&large) }],
+        sites: vec![dataset(files::SITES.as_bytes())],
         ..Import::default()
     };
     plan(import(Some(&path))).assert_costs(files::METRES);

@@ -171,7 +171,8 @@ fn no_feature_attribute_or_layer_is_passed_over_without_a_word() {
     let town = Town { sites: "id,lat,lon\na#3,48,9\na,48,9\na,48,9".into(), ..with(json!(null)) };
     assert_eq!(town.plan().those("site", "a#3").len(), 1);
     let roads = Some(Dataset { layer: Some("tracks"), ..dataset(&town.roads) });
-    let import = Import { roads, sites: Some(dataset(&town.sites)), ..Import::default() };
+    let import =
+        Import { roads: Vec::from_iter(roads), sites: vec![dataset(&town.sites)], ..Import::default() };
     assert!(import.run(&Budget::unlimited()).err().unwrap().to_string().contains("no layer `tracks`"));
     assert!(
         Town { tariffs: Some("class,price\ndrop,€1\n*,$2"), ..town }.fault().contains("a row above is in €")

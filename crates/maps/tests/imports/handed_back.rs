@@ -31,8 +31,8 @@ fn next(town: &Town, existing: &[Vec<u8>]) -> Solved {
 
 fn import(town: &Town, existing: &[Vec<u8>]) -> Result<Imported, Refusal> {
     let import = Import {
-        roads: Some(dataset(&town.roads)),
-        sites: Some(dataset(&town.sites)),
+        roads: vec![dataset(&town.roads)],
+        sites: vec![dataset(&town.sites)],
         tariffs: Some(dataset(TARIFFS.as_bytes())),
         existing: existing.iter().map(|own| dataset(own)).collect(),
         rules: town.rules,

@@ -23,6 +23,7 @@ mod kept;
 mod laws;
 mod more;
 mod optima;
+mod parts;
 mod pasted;
 mod places;
 mod plans;

@@ -85,8 +85,8 @@ fn one_refusal_has_all_the_questions_with_their_amounts() {
         cables(&[json!({"etat": "E"})]).existing.unwrap(),
     );
     let import = Import {
-        roads: Some(dataset(&roads)),
-        sites: Some(dataset(&sites)),
+        roads: vec![dataset(&roads)],
+        sites: vec![dataset(&sites)],
         existing: vec![dataset(&existing)],
         tariffs: Some(dataset(b"class,zone,price\ntrack,nroth,2\n*,,1\n")),
         ..Import::default()

@@ -235,7 +235,9 @@ fn one_kml_gives_each_purpose_its_own_shapes() {
     Town { avoid: Some(file.clone()), ..town.clone() }.plan().assert_costs(300.0);
     let cost = |layer| {
         let (roads, sites) = (Some(Dataset { layer: Some(layer), ..dataset(&file) }), Some(dataset(&file)));
-        let imported = Import { roads, sites, ..Import::default() }.run(&Budget::unlimited());
+        let imported =
+            Import { roads: Vec::from_iter(roads), sites: Vec::from_iter(sites), ..Import::default() }
+                .run(&Budget::unlimited());
         imported.map(|imported| Solved::new(imported.file).cost.round()).map_err(|error| error.to_string())
     };
     assert_eq!(cost("south"), Ok(300.0));

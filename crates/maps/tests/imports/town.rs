@@ -74,8 +74,8 @@ impl Town {
     pub fn import(&self, budget: &Budget) -> Result<Imported, String> {
         let import = Import {
             name: "town",
-            roads: Some(dataset(&self.roads)),
-            sites: Some(dataset(&self.sites)),
+            roads: vec![dataset(&self.roads)],
+            sites: vec![dataset(&self.sites)],
             tariffs: self.tariffs.map(|text| dataset(text.as_bytes())),
             existing: self.existing.iter().chain(&self.more_existing).map(|bytes| dataset(bytes)).collect(),
             avoid: self.avoid.as_deref().map(dataset),

@@ -22,8 +22,15 @@ use utoipa::ToSchema;
 pub struct ImportRequest {
     name: String,
     attribution: Option<String>,
-    roads: Option<File>,
-    sites: Option<File>,
+    /// One file, or a list of them.
+    #[serde(default, deserialize_with = "one_or_many")]
+    roads: Vec<File>,
+    /// One file, or a list of them.
+    #[serde(default, deserialize_with = "one_or_many")]
+    sites: Vec<File>,
+    /// One file, or a list of them.
+    #[serde(default, deserialize_with = "one_or_many")]
+    exchanges: Vec<File>,
     tariffs: Option<File>,
     /// One file, or a list of them.
     #[serde(default, deserialize_with = "one_or_many")]
@@ -151,6 +158,17 @@ impl File {
 }
 
 impl ImportRequest {
+    fn unpack(&mut self, budget: &Budget) -> Result<(), maps::ImportError> {
+        let several =
+            [&mut self.roads, &mut self.sites, &mut self.exchanges, &mut self.existing].into_iter().flatten();
+        let single =
+            [&mut self.tariffs, &mut self.avoid, &mut self.barriers, &mut self.towns, &mut self.routes];
+        for file in several.chain(single.into_iter().flatten()) {
+            file.base64 = maps::gis::unpacked(&file.name, std::mem::take(&mut file.base64), budget)?;
+        }
+        Ok(())
+    }
+
     fn run(&self, budget: &Budget) -> Result<Imported, api::Error> {
         let crs =
             self.crs.as_deref().map(str::parse).transpose().map_err(|error: String| bad_input(error).0)?;
@@ -181,8 +199,9 @@ impl ImportRequest {
             },
             existing: self.existing.iter().map(File::dataset).collect(),
             avoid: self.avoid.as_ref().map(File::dataset),
-            roads: self.roads.as_ref().map(File::dataset),
-            sites: self.sites.as_ref().map(File::dataset),
+            roads: self.roads.iter().map(File::dataset).collect(),
+            sites: self.sites.iter().map(File::dataset).collect(),
+            exchanges: self.exchanges.iter().map(File::dataset).collect(),
             tariffs: self.tariffs.as_ref().map(File::dataset),
             barriers: self.barriers.as_ref().map(File::dataset),
             rules: Rules {
@@ -204,7 +223,8 @@ impl ImportRequest {
     }
 }
 
-pub fn convert(request: ImportRequest, budget: &Budget, reply: &mut dyn Write) -> Done {
+pub fn convert(mut request: ImportRequest, budget: &Budget, reply: &mut dyn Write) -> Done {
+    request.unpack(budget).map_err(|error| bad_input(error).0)?;
     let imported = request.run(budget)?;
     write_json(&ImportReply::new(request.name, imported), reply)
 }

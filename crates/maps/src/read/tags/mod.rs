@@ -126,16 +126,30 @@ pub fn read_all(
     file: &str,
     budget: &Budget,
 ) -> Result<Vec<(Geometry, Feature)>, ImportError> {
-    let mut all = Vec::new();
-    for (geometry, Feature { number, id, attributes, folders, .. }) in features {
+    let parts = |(geometry, feature): &(Geometry, Feature), budget: &Budget| {
+        let Feature { number, id, attributes, folders, .. } = feature;
         let fault = |fault| ImportError::in_file(file, format!("feature {number}: {fault}"));
-        for Tagged { geometry, attributes, .. } in read(geometry, attributes, budget)?.map_err(fault)? {
-            all.push((
+        let part = |Tagged { geometry, attributes, .. }| {
+            (
                 geometry,
-                Feature { number, id: id.clone(), geometry: Ok(None), attributes, folders: folders.clone() },
-            ));
-        }
+                Feature {
+                    number: *number,
+                    id: id.clone(),
+                    geometry: Ok(None),
+                    attributes,
+                    folders: folders.clone(),
+                },
+            )
+        };
+        Ok(Vec::from_iter(
+            read(geometry.clone(), attributes.clone(), budget)?.map_err(fault)?.into_iter().map(part),
+        ))
+    };
+    let mut all = Vec::with_capacity(features.len());
+    for own in budget.map_spending(&features, parts) {
+        all.extend(own?);
     }
+    crate::parallel::drop_aside(features);
     Ok(all)
 }
 

@@ -101,8 +101,8 @@ fn a_plans_geopackage_may_be_given_layer_by_layer() {
     let town = street(FEES, ["a", "b"].map(|flat| site(flat, [100.0, 20.0])));
     let first = town.plan();
     let import = Import {
-        roads: Some(dataset(&town.roads)),
-        sites: Some(dataset(&town.sites)),
+        roads: vec![dataset(&town.roads)],
+        sites: vec![dataset(&town.sites)],
         tariffs: Some(dataset(FEES.as_bytes())),
         existing: ["cables", "sites"]
             .map(|own| Dataset { layer: Some(own), ..dataset(&first.geopackage) })
@@ -116,8 +116,8 @@ fn a_plans_geopackage_may_be_given_layer_by_layer() {
 fn cost_after(town: &Town, files: &[&[Value]]) -> Result<f64, String> {
     let files = Vec::from_iter(files.iter().map(|own| layer(own.to_vec())));
     let import = Import {
-        roads: Some(dataset(&town.roads)),
-        sites: Some(dataset(&town.sites)),
+        roads: vec![dataset(&town.roads)],
+        sites: vec![dataset(&town.sites)],
         tariffs: town.tariffs.map(|own| dataset(own.as_bytes())),
         existing: files.iter().map(|own| dataset(own)).collect(),
         ..Import::default()
