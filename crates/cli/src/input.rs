@@ -1,7 +1,6 @@
 //! Instance files, and the values of flags.
 
 use anyhow::{Context, Result, ensure};
-use api::{MAX_FILE_BYTES, Upload};
 use peer::loader::Loaded;
 use serde::de::DeserializeOwned;
 use std::io::Read;
@@ -9,6 +8,10 @@ use std::path::Path;
 use std::time::Duration;
 use steiner::Settings;
 use steiner::format::{Rounding, start};
+
+/// Of a file that stays on this machine, where nothing holds it but one buffer. The limits on vertices and edges come first, unless
+/// its sites have outlines or many columns. A fleet takes less.
+pub const MAX_FILE_BYTES: u64 = 16 << 30;
 
 #[derive(clap::Args)]
 pub struct Threads {
@@ -69,7 +72,7 @@ impl Input {
 /// Refuses what surely cannot be parsed in so much memory, before the system ends the process for trying.
 fn read_text(path: &Path, memory: u64) -> Result<Vec<u8>> {
     let fits = |bytes: u64, to_parse: u64| {
-        ensure!(bytes <= MAX_FILE_BYTES as u64, Upload::too_large());
+        ensure!(bytes <= MAX_FILE_BYTES, "a file may be {} GiB at most", MAX_FILE_BYTES >> 30);
         let [wanted, all] = [to_parse, memory].map(|bytes| bytes >> 20);
         ensure!(
             to_parse <= memory,
@@ -82,7 +85,7 @@ fn read_text(path: &Path, memory: u64) -> Result<Vec<u8>> {
     let length = file.metadata()?.len();
     fits(length, length)?;
     text.try_reserve_exact(length as usize)?;
-    file.take(memory.min(MAX_FILE_BYTES as u64) + 1).read_to_end(&mut text)?;
+    file.take(memory.min(MAX_FILE_BYTES) + 1).read_to_end(&mut text)?;
     // Counting the edges takes a twentieth as long as parsing them.
     let is_near = text.len() as u64 > memory / 32;
     let to_parse = if is_near { steiner::Instance::least_bytes_to_parse(&text) } else { 0 };
@@ -132,8 +135,8 @@ mod tests {
         std::fs::write(&file, "E 1 2 1\n".repeat(1 << 17)).unwrap();
         assert_eq!(fault(20 << 20), None);
         assert!(fault(10 << 20).unwrap().contains("allows 10 MiB"));
-        file.as_file().set_len((4 << 30) + 1).unwrap();
-        assert!(fault(u64::MAX).unwrap().contains("4 GiB at most"));
+        file.as_file().set_len((16 << 30) + 1).unwrap();
+        assert!(fault(u64::MAX).unwrap().contains("16 GiB at most"));
     }
 
     #[test]

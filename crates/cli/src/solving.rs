@@ -89,6 +89,13 @@ pub fn read_with_start(
 }
 
 pub fn text_with_start(path: &Path, answer: Option<&Opened>) -> Result<Vec<u8>> {
+    let length = std::fs::metadata(path).map_or(0, |file| file.len());
+    anyhow::ensure!(
+        length <= api::MAX_FILE_BYTES as u64,
+        "{}: on a fleet {}",
+        path.display(),
+        api::Upload::too_large()
+    );
     with_start(path, Input::text(path)?, answer)
 }
 

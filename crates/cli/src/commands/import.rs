@@ -186,7 +186,11 @@ pub fn run(args: Args) -> Result<Exit> {
     }
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
     if bytes > api::MAX_FILE_BYTES {
-        eprintln!("warning: {}. Take a smaller area, or fewer attributes", api::Upload::too_large());
+        let (fleet, here) = (api::Upload::too_large(), crate::input::MAX_FILE_BYTES >> 30);
+        eprintln!(
+            "warning: on a fleet {fleet}, and for `solve` {here} GiB. This one has {:.1}",
+            bytes as f64 / f64::from(1 << 30)
+        );
     }
     Ok(Exit::Done)
 }

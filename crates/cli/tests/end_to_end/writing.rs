@@ -311,3 +311,18 @@ fn an_output_is_what_its_name_says() {
     desk.run("solve q.stp --gpkg plan.gpkg").exits(0);
     assert!(piped.stdout.starts_with(&fs::read(desk.path("plan.gpkg")).unwrap()));
 }
+
+#[test]
+fn an_answer_without_its_edges_has_whole_files() {
+    let desk = furnished();
+    let whole = desk.run("solve q.stp --json").exits(0).answer();
+    for _ in 0..2 {
+        let bare = desk
+            .run("solve q.stp --json --no-edges --parquet p.parquet --shapefiles p.zip")
+            .exits(0)
+            .answer();
+        assert!(bare["edges"].is_null() && bare["cost"] == whole["cost"]);
+    }
+    let again = desk.run("plan q.stp p.parquet --json").exits(0).answer();
+    assert_eq!(again["edges"], whole["edges"]);
+}

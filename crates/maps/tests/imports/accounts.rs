@@ -180,7 +180,11 @@ fn a_roundabout_that_was_saved_as_a_polygon_is_a_road() {
 fn a_file_that_is_packed_is_told_so() {
     assert_refused(town(&b"\x1f\x8b\x08\0,\n"[..]), "gzip; unpack it");
     assert_refused(town(zipped(&[("a.csv", TOWNS.as_bytes())])), "but `a.csv`; unpack it");
-    assert_refused(town(format!("{0}\n{0}\n", line(&DIRECT, json!({})))), "a feature on each line");
+    let collection = layer([line(&DIRECT, json!({}))]);
+    assert_refused(
+        town([&collection[..], &collection].concat()),
+        "give each collection as a file of its own",
+    );
 }
 
 #[test]
