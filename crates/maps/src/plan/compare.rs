@@ -3,7 +3,7 @@
 use super::bill::{self, Bill};
 use super::columns::{fee, to_centimetres};
 use super::drawing::Drawing;
-use super::figures::Difference;
+use super::figures::difference::Difference;
 use super::items::Item;
 use super::overlap::Overlap;
 use super::twins::{self, Identity};
