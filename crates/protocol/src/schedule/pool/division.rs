@@ -100,9 +100,13 @@ impl Division {
                 *part = self.threads[*machine] * (*part / wanted[*machine]);
             }
         }
+        // Late claims shift all pulls alike, and a leaf has each job's from another beat. So their mean is kept at zero.
+        let working = || had.iter().filter(|(_, parts, _)| !parts.is_empty());
+        let weight: f64 = working().map(|(job, ..)| job.weight).sum();
+        let mean: f64 = working().map(|(job, _, pull)| job.weight / weight * pull).sum();
         let portion = |(job, parts, pull): (&Claimant, Vec<(usize, f64)>, f64)| {
             let here = parts.first().filter(|it| it.0 == HERE).map_or(0.0, |it| it.1);
-            Portion { here, elsewhere: sum(job, &parts) - here, pull }
+            Portion { here, elsewhere: sum(job, &parts) - here, pull: pull - mean }
         };
         let mut portions = self.claimants.keys().copied().zip(had.into_iter().map(portion)).collect();
         self.follow_the_relay(&mut portions);

@@ -35,8 +35,12 @@ impl Pool {
         // The weights decide, though a presolve has more against the others here while it is new.
         let (share, kept) = (shares.iter().filter_map(presolve))
             .fold((0.0, 0.0), |sum, (job, share)| (sum.0 + share, sum.1 + job.hints.portion.here));
-        asking.retain(|_| kept > 0.0);
-        asking.into_iter().map(|job| (job.id, share / kept * job.hints.portion.here)).collect()
+        // A draw would give all of a machine that only helps to one planner, for good. That evens out only over small ones.
+        let only_helps =
+            out.threads() > 1 && asking.len() > 1 && !jobs.running().any(|job| self.holds(job.id));
+        let per_thread = if kept > 0.0 { share / kept } else { 1.0 / out.threads().max(1) as f64 };
+        asking.retain(|_| kept > 0.0 || only_helps);
+        asking.into_iter().map(|job| (job.id, per_thread * job.hints.portion.here)).collect()
     }
 
     /// Whether it is the turn of this job's tasks, rather than of that presolve.
