@@ -145,6 +145,7 @@ fn no_released_format_has_been_described_anew() {
         (9, "8a4780486be1bae5f55c8c4aa7f5e599"),
         (10, "4ba1b509cd3bbf33cc07018b55d18f36"),
         (11, "145a2aab5ec041d0b81388a1dfdb786a"),
+        (12, "0d34cb1cb5f905cea172edd4ca3c2669"),
     ] {
         let found = Digest::of(&fs::read(file(&format!("disk-{format}"))).unwrap());
         assert!(Some(found) == digest.parse().ok(), "disk-{format}.txt is now {found}: raise `DISK_FORMAT`");

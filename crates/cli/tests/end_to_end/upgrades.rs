@@ -21,10 +21,11 @@ const PEERS: std::ops::Range<usize> = 0..3;
 const OPTIMUM: u64 = 18157;
 
 /// What `scripts/record-disks.py` had each release write.
-const STORED: [&[u8]; 3] = [
+const STORED: [&[u8]; 4] = [
     include_bytes!("../stored/0.2.tar.zst"),
     include_bytes!("../stored/0.3.tar.zst"),
     include_bytes!("../stored/0.4.tar.zst"),
+    include_bytes!("../stored/0.5.tar.zst"),
 ];
 
 /// A stopped fleet with that release's keys and disks, and what it last said.
@@ -98,6 +99,11 @@ fn the_disks_of_0_3_open_whole() {
 #[test]
 fn the_disks_of_0_4_open_whole() {
     opens_whole(STORED[2], true);
+}
+
+#[test]
+fn the_disks_of_0_5_open_whole() {
+    opens_whole(STORED[3], true);
 }
 
 #[test]
