@@ -54,6 +54,7 @@ impl Reply {
 pub fn command(bench: &Bench, name: &str) -> Command {
     let mut command = bench.binary.command(name);
     command.args(["--json", "--time-limit", &bench.time_limit.as_secs_f64().to_string()]);
+    command.args(bench.gap.iter().flat_map(|gap| ["--gap", gap]));
     // Not the flag, which an older `--binary` would not know.
     command.env("GRIDWISE_NO_VERIFY", bench.no_verify.to_string());
     command

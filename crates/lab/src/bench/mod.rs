@@ -28,6 +28,9 @@ pub struct Bench {
     /// For each instance. One that is not proved in time counts as this long
     #[arg(long, default_value = "60", value_name = "SECONDS", value_parser = scenario::parse_seconds)]
     time_limit: Duration,
+    /// Stop each once its bounds are this close, such as 0.01%
+    #[arg(long, value_name = "GAP")]
+    gap: Option<String>,
     /// Search threads, for each peer if on a fleet
     #[arg(long, default_value = "1", value_name = "N")]
     threads: NonZeroUsize,
