@@ -114,13 +114,13 @@ impl Bounding {
         let mut wishes = Vec::new();
         for (Note { name, window }, solved) in outputs {
             let (Some(solved), own) = (solved, known.entry(name).or_default()) else { return false };
+            let changes = window.changes(&solved.parents(&window.start));
             own.timeouts += u32::from(!solved.is_optimal);
             own.checkpoint = solved.checkpoint;
             if solved.bound >= own.bound {
                 (own.bound, own.receipt, own.certificate) =
                     (solved.bound, solved.receipt, solved.certificate);
             }
-            let changes = window.changes(&solved.parents);
             let Some(first) = changes.first() else { continue };
             if window.is_still(of_area[&division.watershed.area(first.head)], &division.forest) {
                 wishes.push(changes);

@@ -8,6 +8,7 @@
 mod bookmark;
 mod bounding;
 mod codec;
+mod columns;
 mod divisible;
 mod division;
 mod forest;

@@ -117,7 +117,7 @@ impl Rehearsal {
 
     pub fn learn(&mut self, division: &mut Division, outputs: Outputs<Note>) {
         let read = |(note, solved): (Note, Option<Solved>)| {
-            let changes = solved.map(|solved| note.window.changes(&solved.parents));
+            let changes = solved.map(|solved| note.window.changes(&solved.parents(&note.window.start)));
             (changes.unwrap_or_default(), note)
         };
         let found: Vec<_> = outputs.into_par_iter().map(read).collect();

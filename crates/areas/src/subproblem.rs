@@ -12,6 +12,7 @@ pub struct Subproblem {
     /// For each vertex after the root.
     pub vertices: Vec<Site>,
     /// Sorted, with the lower end first, and with none in parallel.
+    #[serde(with = "crate::columns::edges")]
     pub edges: Vec<([Vertex; 2], Cost)>,
 }
 

@@ -21,6 +21,7 @@ pub const KIND: &str = "area";
 pub struct Order {
     pub settings: Settings,
     /// Each vertex's parent in the incumbent.
+    #[serde(with = "crate::columns::parents")]
     pub start: Vec<Vertex>,
     pub time_limit: Duration,
     pub gap_ppm: Option<u32>,
@@ -33,7 +34,8 @@ pub struct Order {
 
 #[derive(Serialize, Deserialize)]
 pub struct Solved {
-    pub parents: Vec<Vertex>,
+    /// The parents that differ from the start's, each after its place there.
+    changed: Vec<(u32, Vertex)>,
     pub is_optimal: bool,
     pub bound: Cost,
     pub receipt: Option<AreaReceipt>,
@@ -41,6 +43,16 @@ pub struct Solved {
     pub certificate: Vec<u8>,
     pub checkpoint: Option<Checkpoint>,
     pub took: Duration,
+}
+
+impl Solved {
+    pub fn parents(&self, start: &[Vertex]) -> Vec<Vertex> {
+        let mut parents = start.to_vec();
+        for &(place, parent) in &self.changed {
+            parents.get_mut(place as usize).into_iter().for_each(|own| *own = parent);
+        }
+        parents
+    }
 }
 
 pub fn task(subproblem: Block, order: &Order) -> Task {
@@ -93,7 +105,7 @@ fn solve(
     let view = run.view();
     let is_optimal = view.best.as_ref().is_some_and(|best| best.cost <= view.lower_bound);
     let edges = view.best.and_then(|best| instance.edges_of(&best.bytes));
-    let parents = edges.map_or(order.start, |edges| {
+    let parents = edges.map_or_else(Vec::new, |edges| {
         let count = subproblem.vertices.len() + 1;
         let ends = edges.into_iter().map(|(from, to, _)| [from - 1, to - 1]);
         let ends = Vec::from_iter(ends.filter(|ends| ends.iter().all(|&end| (end as usize) < count)));
@@ -107,7 +119,7 @@ fn solve(
     }
     let goes_on = order.needs_bound && !is_optimal && !is_certified;
     Ok(Some(Solved {
-        parents,
+        changed: (0..).zip(parents).filter(|&(at, new)| order.start.get(at as usize) != Some(&new)).collect(),
         is_optimal,
         bound: own(view.lower_bound),
         receipt: reading.map(|area| AreaReceipt::issue(&file, &area, view.lower_bound)),
