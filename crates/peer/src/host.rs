@@ -211,7 +211,7 @@ impl Host {
             Question::Health(caller) => {
                 let counters = &self.network.counters;
                 let _ = caller.send(Health {
-                    stats: self.peer.stats(self.now()),
+                    stats: self.stats(),
                     readiness: self.peer.readiness(),
                     connections: counters.connections.load(Ordering::Relaxed),
                     handshakes_refused: counters.handshakes_refused.load(Ordering::Relaxed),
@@ -223,9 +223,17 @@ impl Host {
         }
     }
 
+    fn stats(&self) -> Stats {
+        let (mut stats, saved) = (self.peer.stats(self.now()), &self.network.counters.bytes_saved);
+        for sent in [&mut stats.bytes_sent, &mut stats.bytes_sent_across_sites] {
+            *sent = sent.saturating_sub(saved.load(Ordering::Relaxed));
+        }
+        stats
+    }
+
     fn sample(&self) {
         if let Some(trace) = &self.trace {
-            trace.record(Mark::Stats(self.peer.stats(self.now())));
+            trace.record(Mark::Stats(self.stats()));
         }
     }
 
@@ -267,7 +275,10 @@ impl Host {
             Effect::DiscardProof(job) => {
                 self.desk.discard(job);
             }
-            Effect::Send { to, lane, topic, message } => self.network.send_on(topic, to, lane, message),
+            Effect::Send { to, lane, topic, is_abroad, message } => {
+                let message = if is_abroad { self.network.compress(message) } else { message };
+                self.network.send_on(topic, to, lane, message)
+            }
             Effect::Reply(id, reply) => self.callers.reply(id, reply),
             Effect::Authorize(id) => {
                 let revoked = self.callers.credential(id)?.and_then(|it| self.network.revocations.holder(it));

@@ -228,3 +228,18 @@ fn a_record_that_is_gone_beside_what_an_older_release_left_counts_as_damaged() {
         assert!(!recovered(home.path()).contains_key(&Key::Job(job)));
     }
 }
+
+#[test]
+fn a_jobs_blocks_are_listed_and_deleted_together() {
+    let directory = tempfile::tempdir().unwrap();
+    let [job, other, task] = [1, 2, 3].map(|byte| Digest([byte; 16]));
+    let (store, _) = Store::open(directory.path(), "ours").unwrap();
+    assert!(store.read(Key::Blocks(job)).unwrap().is_none() && store.delete(Key::Blocks(job)));
+    [job, other].into_iter().for_each(|job| store.write(Key::Block(job, task), b"output").unwrap());
+    drop(store);
+    let (store, records) = Store::open(directory.path(), "ours").unwrap();
+    let read = |key| store.read(key).unwrap().map(|bytes| bytes.to_vec());
+    assert!(records.is_empty() && read(Key::Blocks(job)) == Some(task.0.into()));
+    assert!(store.delete(Key::Blocks(job)));
+    assert_eq!([job, other].map(|job| read(Key::Block(job, task))), [None, Some(b"output".into())]);
+}

@@ -18,7 +18,13 @@ pub fn convert(key: Key, record: &[u8]) -> Option<Bytes> {
         Key::Job(_) => reseal::<JobRecord>,
         Key::Age(_) => reseal::<std::time::Duration>,
         Key::Ledgers(_) => reseal::<Checkpoint>,
-        Key::File(_) | Key::Plan(_) | Key::NextPlan(_) | Key::Copied | Key::Pulse => return None,
+        Key::File(_)
+        | Key::Block(..)
+        | Key::Blocks(_)
+        | Key::Plan(_)
+        | Key::NextPlan(_)
+        | Key::Copied
+        | Key::Pulse => return None,
     };
     (record.first() != Some(&DISK_FORMAT)).then(|| reseal(record))?
 }

@@ -174,6 +174,7 @@ impl Tree {
             tiles: self.tiles,
             rounds: self.rounds,
             tile_us: self.tile_us,
+            output_bytes: 0,
         };
         let mut file = tree.to_string();
         Synthetic::parse(file.as_bytes())?;

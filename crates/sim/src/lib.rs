@@ -21,7 +21,7 @@ mod tests;
 mod workload;
 mod world;
 
-pub use campaign::{Tally, campaign, has_rival_plans, play};
+pub use campaign::{Tally, campaign, has_large_jobs, has_rival_plans, play};
 pub use checks::{Promise, Violation};
 pub use scale::{Report, measure, plot};
 

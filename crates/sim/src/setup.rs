@@ -171,6 +171,14 @@ impl Setup {
         self
     }
 
+    /// The jobs count as large, so that planners have deputies and most keepers parse nothing.
+    pub fn with_large_jobs(mut self, is_on: bool) -> Self {
+        if is_on && self.memory.is_empty() {
+            self.intents.iter_mut().for_each(|intent| intent.options.needs.to_read = AMPLE_MEMORY / 8);
+        }
+        self
+    }
+
     /// Other instances, whose searches last as long as before. An endless one becomes like the others.
     pub fn with_subjects(mut self, mut draw: impl FnMut() -> Subject) -> Self {
         let nodes = |setup: &Self| setup.subjects.iter().map(|subject| subject.nodes).sum::<u64>() as f64;

@@ -1,6 +1,6 @@
 //! The promises hold on 2,000 seeds, and a seed replays exactly.
 
-use gridwise_sim::{campaign, has_rival_plans, play};
+use gridwise_sim::{campaign, has_large_jobs, has_rival_plans, play};
 
 #[test]
 fn no_promise_is_broken() {
@@ -26,6 +26,13 @@ fn nor_in_a_thousand_changes_of_plan() {
         assert_eq!(Vec::from_iter(tally.promises_broken.iter().map(ToString::to_string)), [""; 0]);
         changes += tally.changes_of_plan;
     }
+}
+
+#[test]
+fn nor_with_large_jobs() {
+    let seeds = (10_000_000_000..).filter(|&seed| has_large_jobs(seed)).take(200);
+    let broken = seeds.flat_map(|seed| play(seed, None).promises_broken);
+    assert_eq!(broken.map(|broken| broken.to_string()).collect::<Vec<_>>(), [""; 0]);
 }
 
 #[test]

@@ -184,6 +184,7 @@ impl Network {
                     && let Ok(message) =
                         stream.read_to_end(size_of::<Fingerprint>() + MAX_MESSAGE_BYTES).await
                     && let Some(message) = network.admission.clear(&machine, &message, turn_away).await
+                    && let Some(message) = super::compression::expand(message)
                 {
                     let _ = network.events.send(Event::Received(message)).await;
                 }

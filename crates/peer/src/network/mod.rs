@@ -5,6 +5,7 @@
 
 mod admission;
 mod backlog;
+mod compression;
 mod config;
 mod connections;
 mod latest;
@@ -61,6 +62,8 @@ pub struct Counters {
     pub connections: AtomicU64,
     pub handshakes_refused: AtomicU64,
     pub messages_dropped: AtomicU64,
+    /// By compression.
+    pub bytes_saved: AtomicU64,
 }
 
 impl Network {
@@ -109,6 +112,13 @@ impl Network {
     /// For the long messages that wait to be sent.
     pub fn limit_backlog(&self, bytes: u64) {
         self.backlog.limit.store(bytes, Ordering::Relaxed);
+    }
+
+    /// For a message to another site.
+    pub fn compress(&self, message: Bytes) -> Bytes {
+        let (length, message) = (message.len(), compression::compress(message));
+        self.counters.bytes_saved.fetch_add((length - message.len()) as u64, Ordering::Relaxed);
+        message
     }
 
     /// Never waits. The message is dropped if it finds no room or no connection within seconds.

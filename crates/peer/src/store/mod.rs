@@ -3,6 +3,7 @@
 //! The protocol checks whatever it reads back, so damage to one file costs that record and no other.
 
 mod baton;
+mod blocks;
 mod earlier;
 mod inquest;
 mod origin;
@@ -268,11 +269,17 @@ impl Store {
 
     /// `None` if there is no such record.
     pub fn read(&self, key: Key) -> io::Result<Option<Bytes>> {
-        Ok(reading::read(&self.file(key))?.map(Bytes::from))
+        match key {
+            Key::Blocks(_) => blocks::list(&self.file(key)),
+            _ => Ok(reading::read(&self.file(key))?.map(Bytes::from)),
+        }
     }
 
     /// On success the value survives a power cut. On failure the key holds the old value or the new.
     pub fn write(&self, key: Key, value: &[u8]) -> io::Result<()> {
+        if let Key::Block(job, _) = key {
+            durable::create_folder(&self.file(Key::Blocks(job)), 0o700)?;
+        }
         let replace = || {
             let mut draft = durable::Draft::named(self.path.join(format!("{key}{DRAFT}")), &self.file(key))?;
             draft.write_all(value)?;
@@ -310,6 +317,9 @@ impl Store {
     }
 
     fn remove(&self, key: Key) -> io::Result<()> {
+        if let Key::Blocks(_) = key {
+            return blocks::remove_all(&self.file(key));
+        }
         Subject::of(key)
             .map_or_else(|| witnesses::remove(&self.file(key)), |subject| self.witnesses.delete(subject))
     }

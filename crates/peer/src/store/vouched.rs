@@ -60,6 +60,10 @@ impl Store {
             protocol::keep_only(&vouched, records, is_new)
         });
         if let Some(changes) = changes {
+            records
+                .iter()
+                .filter_map(|(key, _)| key.job())
+                .try_for_each(|job| self.remove(Key::Blocks(job)))?;
             for (key, record) in &changes {
                 match record {
                     Some(record) => self.write(*key, record)?,

@@ -58,6 +58,8 @@ pub enum Effect {
         lane: Lane,
         /// A later message on the same topic says all that this one does, so a link that is behind may skip this one.
         topic: Option<Topic>,
+        /// It crosses a slow link, so it is worth compressing.
+        is_abroad: bool,
         message: Bytes,
     },
     Reply(RequestId, Reply),

@@ -208,7 +208,7 @@ impl Outbox {
 
     /// For a seed, whose site is not known yet.
     pub fn send_to_address(&mut self, to: SocketAddr, body: &Body) {
-        self.post_to_address(to, body, &self.encode(body));
+        self.post_to_address(to, false, body, &self.encode(body));
     }
 
     /// Passes a parcel on. Returns its message if it is for this peer too.
@@ -260,13 +260,19 @@ impl Outbox {
         if self.is_abroad(to) {
             self.stats.bytes_sent_across_sites += message.len() as u64;
         }
-        self.post_to_address(to.address, body, message);
+        self.post_to_address(to.address, self.is_abroad(to), body, message);
     }
 
-    fn post_to_address(&mut self, to: SocketAddr, body: &Body, message: &Bytes) {
+    fn post_to_address(&mut self, to: SocketAddr, is_abroad: bool, body: &Body, message: &Bytes) {
         self.stats.messages_sent += 1;
         self.stats.bytes_sent += message.len() as u64;
-        self.emit(Effect::Send { to, lane: body.lane(), topic: body.topic(), message: message.clone() });
+        self.emit(Effect::Send {
+            to,
+            lane: body.lane(),
+            topic: body.topic(),
+            is_abroad,
+            message: message.clone(),
+        });
     }
 }
 
@@ -277,9 +283,9 @@ impl Outbox {
         self.emit(Effect::Read(key));
     }
 
-    /// With its error, if the read has failed.
+    /// With its error, if the read has failed. A block is sooner computed again than waited for.
     pub fn on_read(&mut self, key: Key, error: Option<&str>) {
-        let Some(error) = error else { return self.reads.succeed(key) };
+        let Some(error) = error.filter(|_| !key.is_of_blocks()) else { return self.reads.succeed(key) };
         if self.reads.fail(key, error.into(), self.now() + self.timing.back_off()) {
             self.note(Note::Trouble { job: key.job().map(|job| job.to_string()), message: error.into() });
         }

@@ -39,6 +39,10 @@ pub enum Key {
     NextPlan(JobId),
     /// How long a job with a time limit has run. It may have no checkpoint to say so.
     Age(JobId),
+    /// A task's output, by the task's name. It can be computed again.
+    Block(JobId, Digest),
+    /// All of those. It is never written. A read gives their digests, one after the other, and a deletion deletes them all.
+    Blocks(JobId),
 }
 
 impl Key {
@@ -52,8 +56,14 @@ impl Key {
             | Self::Plan(job)
             | Self::Ledgers(job)
             | Self::NextPlan(job)
-            | Self::Age(job) => Some(job),
+            | Self::Age(job)
+            | Self::Block(job, _)
+            | Self::Blocks(job) => Some(job),
         }
+    }
+
+    pub fn is_of_blocks(self) -> bool {
+        matches!(self, Self::Block(..) | Self::Blocks(_))
     }
 
     /// The host reads these for [`Peer::boot`](crate::Peer::boot). The others are large, and read on demand.
@@ -65,7 +75,7 @@ impl Key {
     }
 }
 
-/// Safe as a file name.
+/// Safe as a path below the data directory.
 impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -81,6 +91,8 @@ impl fmt::Display for Key {
             Self::Ledgers(job) => write!(f, "{job}.ledgers"),
             Self::Age(job) => write!(f, "{job}.age"),
             Self::NextPlan(job) => write!(f, "{job}.next-plan"),
+            Self::Blocks(job) => write!(f, "{job}.blocks"),
+            Self::Block(job, digest) => write!(f, "{}/{digest}", Self::Blocks(*job)),
         }
     }
 }

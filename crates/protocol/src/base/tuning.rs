@@ -79,8 +79,12 @@ pub const SWEEP: usize = 32;
 
 /// Every peer holds each in memory. Forgotten jobs do not count.
 pub const MOST_JOBS: usize = 100_000;
-/// A peer keeps and saves this many bytes of a job's outputs for the next planner. A stopped job's travel in one message.
+/// A peer keeps and saves this many bytes of a job's outputs in its checkpoint. A stopped job's travel in one message.
 pub const MOST_KEPT_OUTPUTS: usize = MAX_MESSAGE_BYTES - (1 << 20);
+/// Those beyond it are written or read so many at once, which leaves the host most of its threads for votes.
+pub const MOST_BLOCKS_IN_TRANSIT: usize = 8;
+/// By planners, at one peer and for one job. It is more than a batch has tasks.
+pub const MOST_OUTPUTS_ASKED_FOR: usize = 100_000;
 /// Outputs that are kept for later jobs take this fraction of a share of the cache, too little to cause a shortage.
 pub const REUSABLE_FRACTION: u64 = 8;
 /// But no more than this, which is those of a few dozen cities.
@@ -91,12 +95,10 @@ pub const LARGEST_OUTPUT: usize = MAX_MESSAGE_BYTES / 2;
 pub const LARGEST_ENCLOSED_BLOCK: usize = 1 << 20;
 /// So does any of this size, since a name and a request would be no cheaper.
 pub const SMALL_BLOCK_BYTES: usize = 2 << 10;
-/// Any other is fetched in such chunks.
-pub const BLOCK_CHUNK_BYTES: usize = 64 << 10;
-/// They fill 70 Mbit/s at a round trip of 60 ms.
-pub const BLOCK_CHUNKS_IN_FLIGHT: usize = 8;
-/// Requests for chunks that have yet to come here. A peer feeds two others with each block.
-pub const MOST_AWAITED_CHUNKS: usize = 32 * BLOCK_CHUNKS_IN_FLIGHT;
+/// Outputs that are passed on together fill messages of about this size.
+pub const OUTPUT_BATCH_BYTES: usize = 64 << 10;
+/// A file that takes this many MiB to read takes about a second too. Its planner is worth a deputy.
+pub const LARGE_JOB_MIB: u32 = 512;
 /// Putting a file's chunks together takes this many times their size.
 pub const DOWNLOAD_MEMORY_FACTOR: u32 = 3;
 /// The bytes of a solution that is only on the disk. They are no solution of any problem.
@@ -153,7 +155,7 @@ pub const SMALL_DRAFT_BYTES: u32 = 256 << 10;
 pub const MOST_SOURCES: usize = 8;
 /// Every event walks the active downloads. Beyond this many, those that only make a copy are put aside.
 pub const MOST_ACTIVE_DOWNLOADS: usize = 128;
-/// Requests for chunks of one file that wait for it to be read from the disk.
+/// Requests for one job's chunks that have yet to come here, or to be read from the disk.
 pub const MOST_CHUNKS_OWED: usize = 256;
 
 // ---- answers
@@ -277,6 +279,10 @@ pub const THREADS_PER_RESTART: usize = 4;
 pub const SEARCHERS_PER_HELPER: f64 = 2.0;
 /// A planner offers its tasks to so many peers for each, since it does not know just who is idle.
 pub const OFFERS_PER_TASK: usize = 2;
+/// A deputy takes one thread, which is little beside so many.
+pub const HELPERS_FOR_A_DEPUTY: usize = 8;
+/// It stays down to this, since a job's share of the fleet goes up and down with every small job beside it.
+pub const HELPERS_TO_KEEP_A_DEPUTY: usize = 2;
 /// A helper's thread holds up to so many short tasks, which covers a round trip that is twice as long as one.
 pub const TASKS_PER_THREAD: usize = 3;
 /// A task that has been out so many times longer than is usual goes to a second helper too.

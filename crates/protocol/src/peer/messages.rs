@@ -84,6 +84,12 @@ impl Peer {
                     self.schedule.on_placed(from, job, generation, overlay, out);
                 }
             }
+            Body::WantChunk { job, blob, index } => {
+                self.is_mere_chunk = !spread.files.serve_chunk(from, (job, blob), index, jobs, out)
+            }
+            Body::Chunk { job, blob, index, bytes } => {
+                self.is_mere_chunk = !spread.files.on_chunk((job, blob), index, bytes.into_vec(), jobs, out)
+            }
             Body::WantSummary(job) => spread.catalog.send_summary(from, job, jobs, out),
             Body::Gossip(batch) => spread.gossip.on_gossip(from, batch, jobs, overlay, out),
             Body::Keep(keep) => {
@@ -113,12 +119,6 @@ impl Peer {
         let Self { out, jobs, overlay, spread: Spread { files, stopped, .. }, .. } = self;
         let Some(job) = body.job().and_then(|job| jobs.wake(job)) else { return };
         match body {
-            Body::WantChunk { blob, index, .. } => {
-                self.is_mere_chunk = !files.serve_chunk(from, job, blob, index, out)
-            }
-            Body::Chunk { blob, index, bytes, .. } => {
-                self.is_mere_chunk = !files.on_chunk(job, blob, index, bytes.into_vec(), out)
-            }
             Body::WantSolution(id) => send_solution(from, id, job, out),
             Body::Kept(_, ledgers) if job.is_running() => {
                 job.plans.add_ledgers(ledgers);

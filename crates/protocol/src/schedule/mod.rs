@@ -178,6 +178,7 @@ impl Schedule {
         thief.take_early_gifts(pool, jobs, out);
         pool.promote_standby(jobs, out);
         placement.advance(on_beat, pool, jobs, answers.keepers.epochs(), overlay, out);
+        sharing::hand_on_searches(pool, jobs, overlay, out);
         // The queue goes to this peer's own threads first, and only then to thieves.
         pool.schedule(on_beat, jobs, overlay, out);
         pool.exchange_tasks(on_beat, jobs, overlay, out);

@@ -45,9 +45,19 @@ fn leave_searches_for_root(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, 
         job.hints.is_left_to_others = is_rich && job.search().is_some();
         if job.hints.is_left_to_others && pool.holds(job.id) {
             pool.yield_all(job.id, out);
-            other_holder(job, overlay, out).map(|receiver| give(receiver, job, LARGEST_GIFT, pool, out));
+            pool.to_hand_on.insert(job.id);
         }
     });
+}
+
+/// Gives such a search away as soon as its workers have yielded, before a free thread takes it up again.
+pub fn hand_on_searches(pool: &mut Pool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
+    for id in std::mem::take(&mut pool.to_hand_on) {
+        if let Some(job) = jobs.wake(id).filter(|_| pool.queue.len_of(id) > 0) {
+            other_holder(job, overlay, out).map(|receiver| give(receiver, job, LARGEST_GIFT, pool, out));
+        }
+        pool.to_hand_on.extend(pool.is_yielding(id).then_some(id));
+    }
 }
 
 fn searches(jobs: &Jobs) -> impl Iterator<Item = &Job> {

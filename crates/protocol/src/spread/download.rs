@@ -1,4 +1,4 @@
-//! Files and plans are pulled in chunks.
+//! Files, plans and the blocks of tasks are pulled in chunks.
 //!
 //! A blob should cross a slow link once, so only a site's first gateway fetches from abroad without waiting.
 //! Little more than the link's bandwidth times its delay is ever asked for, so no queue builds up in front of
@@ -7,6 +7,7 @@
 //!
 //! Within a site blobs flow down a binary tree of the peers' ranks, so that nobody sends more than two copies. The
 //! overlay's parents have many children, and are asked only if a peer's **feeder** in that tree sends nothing.
+//! A block flows down a tree of those who use it, which its planner lays out.
 
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
@@ -16,6 +17,7 @@ use crate::base::tuning::{
 };
 use crate::overlay::Overlay;
 use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
+use search::flaws::{Flaw, is_planted};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 #[derive(Default)]
@@ -33,6 +35,8 @@ pub struct Downloads {
 pub enum Need {
     /// The file of a job whose presolve this peer holds. It does not wait for the feeder.
     Presolve,
+    /// A block, for which a thread stands still. Its sources are tried in the order of their offers.
+    Task,
     /// A running job's file, or its plan.
     #[default]
     Work,
@@ -107,6 +111,19 @@ impl Downloads {
         }
     }
 
+    /// A chunk is passed on as soon as it has come.
+    pub fn chunk(&self, job: JobId, blob: BlobId, index: u32) -> Option<&[u8]> {
+        Some(self.active.get(&(job, blob))?.chunks.get(&index)?)
+    }
+
+    pub fn is_under_way(&self, job: JobId, blob: BlobId) -> bool {
+        self.active.contains_key(&(job, blob))
+    }
+
+    pub fn keep_only_blocks(&mut self, is_wanted: impl Fn(&(JobId, BlobId)) -> bool) {
+        self.active.retain(|key, download| download.purpose.need != Need::Task || is_wanted(key));
+    }
+
     /// `source` has a blob that this peer wants.
     pub fn offer(&mut self, job: JobId, blob: BlobId, source: PeerId, out: &Outbox) {
         let is_put_aside = self.put_aside.contains_key(&(job, blob));
@@ -141,7 +158,9 @@ impl Downloads {
     }
 
     pub fn keep_only(&mut self, job: JobId, blobs: [Option<BlobId>; 2]) {
-        self.active.retain(|&(other, blob), _| other != job || blobs.contains(&Some(blob)));
+        self.active.retain(|&(other, blob), download| {
+            other != job || blobs.contains(&Some(blob)) || download.purpose.need == Need::Task
+        });
     }
 
     /// Returns the blob once it is whole and matches its digest.
@@ -163,14 +182,17 @@ impl Downloads {
             download.lost.retain(|&lost| lost != index);
             download.chunks.insert(index, bytes);
         }
-        if download.chunks.len() < chunk_count(blob) as usize {
+        let ends_early = is_planted(Flaw::BlocksEndEarly)
+            && download.purpose.need == Need::Task
+            && index + 1 == chunk_count(blob);
+        if download.chunks.len() < chunk_count(blob) as usize && !ends_early {
             return None;
         }
         let done = self.active.remove(&(job, blob))?;
         let behind = self.active.values_mut().filter(|other| other.due >= done.due);
         behind.for_each(|other| other.waiting_since = out.now());
         let whole: Bytes = done.chunks.into_values().collect::<Vec<_>>().concat().into();
-        (BlobId::of(&whole) == blob).then_some(whole)
+        (BlobId::of(&whole) == blob || ends_early).then_some(whole)
     }
 
     /// None begins that `must_wait` for memory, or for a use.
@@ -275,6 +297,9 @@ impl Download {
 
     fn source(&self, blob: BlobId, fed: Time, overlay: &Overlay, out: &mut Outbox) -> Option<PeerId> {
         let first = *self.sources.front()?;
+        if self.purpose.need == Need::Task {
+            return Some(first);
+        }
         let at_once = overlay.place() == 0 || chunk_count(blob) == 1;
         let at_home: Vec<_> = self.sources.iter().copied().filter(|&source| !out.is_abroad(source)).collect();
         if let Some(&any) = at_home.first() {

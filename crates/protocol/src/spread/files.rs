@@ -1,13 +1,16 @@
-//! Which of a job's files this peer fetches and how soon, and how it serves those that it has.
+//! Which of a job's files and blocks this peer fetches and how soon, and how it serves those that it has.
 
 use super::download::{Downloads, Need, Purpose};
 use super::drafts::is_used_here;
 use crate::base::holder::Holder;
+use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{MOST_CHUNKS_OWED, SMALL_DRAFT_BYTES};
 use crate::overlay::Overlay;
+use crate::truth::blocks::Blocks;
 use crate::truth::{Held, Job, Jobs};
 use crate::{BlobId, Bytes, JobId, PeerId, Time};
+use search::tasks::Block;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -15,8 +18,16 @@ pub struct Files {
     downloads: Downloads,
     /// A client that was waiting for a job's file is likely to ask again until then.
     awaited_until: BTreeMap<JobId, Time>,
-    /// Asked for while the blob was only on the disk. Unanswered, each would cost its asker a timeout.
-    chunks_owed: BTreeMap<JobId, Vec<(PeerId, BlobId, u32)>>,
+    /// Asked for before they had come, or while they were only on the disk. Unanswered, each would cost its asker a timeout.
+    chunks_owed: BTreeMap<JobId, Vec<Owed>>,
+}
+
+#[derive(Clone, Copy)]
+struct Owed {
+    to: PeerId,
+    blob: BlobId,
+    index: u32,
+    asked: Time,
 }
 
 impl Files {
@@ -44,39 +55,61 @@ impl Files {
     pub fn serve_chunk(
         &mut self,
         to: PeerId,
-        job: &mut Job,
-        blob: BlobId,
+        (id, blob): (JobId, BlobId),
         index: u32,
+        jobs: &mut Jobs,
         out: &mut Outbox,
     ) -> bool {
-        if blob == job.spec.file {
-            job.file.need_bytes(out);
-        } else if job.is_running() {
-            job.plans.need_bytes(out);
-        } else if is_stored(blob, job) {
-            job.kept.load(out);
+        if let Some(block) = jobs.blocks.get(id, blob, out) {
+            Downloads::serve(to, id, blob, index, block.bytes(), out);
+            return false;
+        } else if let Some(chunk) = self.downloads.chunk(id, blob, index) {
+            out.send(to, Body::Chunk { job: id, blob, index, bytes: chunk.to_vec().into() });
+            return false;
         }
-        let is_owed = !serve(to, job, blob, index, out);
-        if is_owed {
-            let owed = self.chunks_owed.entry(job.id).or_default();
-            owed.extend((owed.len() < MOST_CHUNKS_OWED).then_some((to, blob, index)));
+        let (owed, mut is_on_disk) = (Owed { to, blob, index, asked: out.now() }, false);
+        if let Some(job) = jobs.wake(id) {
+            if blob == job.spec.file {
+                job.file.need_bytes(out);
+            } else if job.is_running() {
+                job.plans.need_bytes(out);
+            } else if is_stored(blob, job) {
+                job.kept.load(out);
+            }
+            if serve(owed, job, out) {
+                return false;
+            }
+            is_on_disk = is_stored(blob, job);
         }
-        is_owed
+        let all = self.chunks_owed.entry(id).or_default();
+        all.extend((all.len() < MOST_CHUNKS_OWED).then_some(owed));
+        is_on_disk
     }
 
     /// Returns whether that made the blob whole.
     pub fn on_chunk(
         &mut self,
-        job: &mut Job,
-        blob: BlobId,
+        (id, blob): (JobId, BlobId),
         index: u32,
         bytes: Vec<u8>,
+        jobs: &mut Jobs,
         out: &mut Outbox,
     ) -> bool {
-        let Some(whole) = self.downloads.on_chunk(job.id, blob, index, bytes, out) else { return false };
+        if let Some(owed) = self.chunks_owed.get_mut(&id) {
+            let waiting = owed.extract_if(.., |owed| (owed.blob, owed.index) == (blob, index));
+            for to in Vec::from_iter(waiting.map(|owed| owed.to)) {
+                out.send(to, Body::Chunk { job: id, blob, index, bytes: bytes.clone().into() });
+            }
+        }
+        let Some(whole) = self.downloads.on_chunk(id, blob, index, bytes, out) else { return false };
+        let is_block = jobs.blocks.wanted().contains_key(&(id, blob));
+        if is_block {
+            jobs.blocks.keep(id, blob, Block::new(whole.to_vec()), out);
+        }
+        let Some(job) = jobs.wake(id) else { return true };
         if blob == job.spec.file {
             job.file.receive(whole.clone());
-        } else if blob.length > SMALL_DRAFT_BYTES {
+        } else if blob.length > SMALL_DRAFT_BYTES && !is_block {
             job.hints.took_plan = out.now();
         }
         job.kept.on_plan(blob, whole.clone(), out);
@@ -130,13 +163,29 @@ impl Files {
             self.downloads.cancel(job.id, job.spec.file);
         }
         self.downloads.keep_only(job.id, [Some(job.spec.file), plan.map(|(plan, _)| plan)]);
-        if let Some(mut owed) = self.chunks_owed.remove(&job.id) {
-            owed.retain(|&(to, blob, index)| !serve(to, job, blob, index, out));
-            self.chunks_owed.extend((!owed.is_empty()).then_some((job.id, owed)));
+        self.chunks_owed.entry(job.id).and_modify(|owed| owed.retain(|&owed| !serve(owed, job, out)));
+    }
+
+    /// A source that falls silent is not tried again. The planner is, since it surely has the block.
+    fn fetch_blocks(&mut self, blocks: &Blocks, out: &Outbox) {
+        self.downloads.keep_only_blocks(|key| blocks.wanted().contains_key(key));
+        for (&(job, blob), wish) in blocks.wanted() {
+            if !self.downloads.is_under_way(job, blob) {
+                self.downloads.offer(job, blob, wish.source, out);
+                let purpose =
+                    Purpose { need: Need::Task, solved_in: Some(out.me().site), ..Purpose::default() };
+                self.downloads.rank(job, blob, purpose, out);
+            }
+            self.downloads.offer(job, blob, wish.planner, out);
         }
     }
 
     pub fn advance(&mut self, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+        self.fetch_blocks(&jobs.blocks, out);
+        self.chunks_owed.retain(|_, owed| {
+            owed.retain(|owed| out.since(owed.asked) < out.timing.lease());
+            !owed.is_empty()
+        });
         let [files, plans, is_behind] =
             [Held::Files, Held::Plans, Held::UnsavedPlans].map(|kind| jobs.cache.is_full(kind, out));
         let is_disk_in_trouble = out.writes.trouble().is_some();
@@ -145,6 +194,7 @@ impl Files {
             Need::Copy => files || jobs.cache.sheds_files(),
             Need::Work if is_spare_file => files && is_disk_in_trouble,
             Need::Progress => is_behind,
+            Need::Task => false,
             Need::Nobody => true,
             Need::Presolve | Need::Work | Need::OwnDraft | Need::Draft => is_idle_plan && plans,
         };
@@ -161,10 +211,9 @@ fn is_stored(blob: BlobId, job: &Job) -> bool {
     (blob == job.spec.file && job.file.is_held()) || plan.is_some_and(|plan| plan.id == blob)
 }
 
-/// Returns false if the blob has yet to be read.
-fn serve(to: PeerId, job: &Job, blob: BlobId, index: u32, out: &mut Outbox) -> bool {
+/// Returns whether the job has the blob in memory.
+fn serve(Owed { to, blob, index, .. }: Owed, job: &Job, out: &mut Outbox) -> bool {
     let file = job.file.bytes().filter(|_| blob == job.spec.file);
     let bytes = file.or(job.plans.bytes_of(blob)).or(job.kept.plan(blob));
     bytes.inspect(|bytes| Downloads::serve(to, job.id, blob, index, bytes, out)).is_some()
-        || !is_stored(blob, job)
 }

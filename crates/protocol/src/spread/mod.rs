@@ -26,7 +26,7 @@ mod trees;
 pub use catalog::{summary, takes_ends_on_trust};
 pub use files::Files;
 pub use gossip::tell_all;
-pub use outputs::send_reused;
+pub use outputs::send_wanted;
 pub use solutions::{flood_solution, send_solution};
 pub use trees::send_verdict;
 
@@ -111,6 +111,8 @@ impl Spread {
     pub fn advance_job(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
         // What neighbours want decides what the job reads from the disk in its turn.
         self.stopped.judge_need(job, out);
+        job.hints.is_verified_elsewhere = job.fit.is_large() && takes_ends_on_trust(overlay);
+        outputs::store_outputs(job, overlay, out);
         let is_waiting = job.advance(overlay.is_leaf(), out);
         if let Some(search) = job.plans.search_mut().filter(|_| !overlay.is_leaf()) {
             search.forget_holders();

@@ -9,22 +9,35 @@ use crate::base::holder::Holder;
 use crate::base::message::{Body, Tasks};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::NamedOutput;
-use crate::base::tuning::BLOCK_CHUNK_BYTES;
+use crate::base::tuning::OUTPUT_BATCH_BYTES;
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId};
 use search::tasks::Name;
 
+/// Of those that the job's checkpoint has no room for.
+pub fn store_outputs(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
+    for (task, output) in std::mem::take(&mut job.output_store.incoming) {
+        let is_planner = job.hints.presolver(out) == Some(Holder::me(out));
+        if let Some((to, _)) = rescuer(overlay, out).filter(|_| is_planner) {
+            send(to, job.id, out.config().boot(), [(task, output.to_vec().into())].into_iter(), out);
+        }
+        if is_planner || overlay.gateway_since().is_some() {
+            job.output_store.store(task, output);
+        }
+    }
+}
+
 pub fn send_outputs(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
     // No other peer is asked for them.
     job.hints.reusable.retain(|_| overlay.gateway_since().is_some());
+    for ((asker, boot), output) in std::mem::take(&mut job.output_store.found) {
+        send(asker, job.id, boot, [output].into_iter(), out);
+    }
     let Some(outputs) = job.plans.outputs_mut().filter(|outputs| !outputs.is_empty()) else { return };
     let Some(holder) = job.hints.presolver(out) else { return };
     let receiver = if holder == Holder::me(out) {
-        let gateway =
-            overlay.gateways().filter(|&peer| peer != out.me()).min_by_key(|&peer| out.is_abroad(peer));
-        let member = gateway.and_then(|gateway| overlay.roster.get(gateway));
-        member.map(|member| (member.peer, Holder::new(member.peer.site, member.incarnation).boot()))
+        rescuer(overlay, out)
     } else if outputs.has_news_for(holder.boot()) {
         overlay.roster.peer_of(holder).filter(|&peer| peer != out.me()).map(|peer| (peer, holder.boot()))
     } else {
@@ -34,17 +47,27 @@ pub fn send_outputs(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
     send(to, job.id, holder.boot(), outputs.take_news_for(boot), out);
 }
 
-/// Those of these tasks' outputs that earlier jobs have left here, for the planner of that boot.
-pub fn send_reused(to: PeerId, job: JobId, boot: u32, tasks: &[Name], jobs: &mut Jobs, out: &mut Outbox) {
+/// The gateway that would rescue this peer's presolve, with its boot.
+fn rescuer(overlay: &Overlay, out: &Outbox) -> Option<(PeerId, u32)> {
+    let gateway = overlay.gateways().filter(|&peer| peer != out.me()).min_by_key(|&peer| out.is_abroad(peer));
+    let member = overlay.roster.get(gateway?)?;
+    Some((member.peer, Holder::new(member.peer.site, member.incarnation).boot()))
+}
+
+/// Those of these tasks' outputs that earlier jobs or planners have left here, for the planner of that boot.
+pub fn send_wanted(to: PeerId, job: JobId, boot: u32, tasks: &[Name], jobs: &mut Jobs, out: &mut Outbox) {
     let reused = |&task: &Name| Some((task, jobs.cache.reuse(task, job, out)?.to_vec().into()));
     send(to, job, boot, Vec::from_iter(tasks.iter().filter_map(reused)).into_iter(), out);
+    if let Some(job) = jobs.wake(job) {
+        job.output_store.ask(tasks, (to, boot));
+    }
 }
 
 fn send(to: PeerId, job: JobId, boot: u32, outputs: impl Iterator<Item = NamedOutput>, out: &mut Outbox) {
     let mut unsent = outputs.peekable();
     while unsent.peek().is_some() {
         let (mut batch, mut bytes) = (Vec::new(), 0);
-        while let Some(output) = unsent.next_if(|_| bytes < BLOCK_CHUNK_BYTES) {
+        while let Some(output) = unsent.next_if(|_| bytes < OUTPUT_BATCH_BYTES) {
             bytes += size_of_val(&output.0) + output.1.len();
             batch.push(output);
         }

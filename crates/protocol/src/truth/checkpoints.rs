@@ -243,7 +243,7 @@ impl Checkpoints {
     pub fn delete(&mut self, job: JobId, out: &mut Outbox) {
         if !self.is_deleted() {
             *self = Self::deleted();
-            for key in [Key::Ledgers(job), Key::Plan(job), Key::NextPlan(job)] {
+            for key in [Key::Ledgers(job), Key::Plan(job), Key::NextPlan(job), Key::Blocks(job)] {
                 out.emit(Effect::Delete(key));
             }
         }

@@ -4,7 +4,7 @@
 //! so, if nothing else held that memory. One such word rules out only that peer, which may have troubles of its own. A second rules out all that are no larger.
 
 use crate::base::message::{Capacity, Outgrown};
-use crate::base::tuning::DOWNLOAD_MEMORY_FACTOR;
+use crate::base::tuning::{DOWNLOAD_MEMORY_FACTOR, LARGE_JOB_MIB};
 use crate::{BlobId, Identity, Mib, Needs};
 
 /// Whether this peer keeps the job's file parsed.
@@ -91,6 +91,11 @@ impl Fit {
 
     pub fn fetches(memory: Mib, file: BlobId) -> bool {
         (file.length >> 20) * DOWNLOAD_MEMORY_FACTOR <= memory
+    }
+
+    /// Whether parsing its file is dear.
+    pub fn is_large(&self) -> bool {
+        self.needs.to_read >= LARGE_JOB_MIB
     }
 
     pub fn can_be_read_here(&self) -> bool {

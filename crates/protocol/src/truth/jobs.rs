@@ -1,5 +1,6 @@
 //! The jobs that a peer knows.
 
+use super::blocks::Blocks;
 use super::cache::{Cache, Held};
 use super::graves::Graves;
 use super::hints::Hints;
@@ -28,6 +29,8 @@ pub struct Jobs {
     large_files: BTreeMap<(u32, JobId), BlobId>,
     pub inheritances: Inheritances,
     pub cache: Cache,
+    /// A task may overtake its job's summary, so these are not with the job.
+    pub blocks: Blocks,
     /// This peer's own, until they are taken.
     failures: Vec<(Assignment, Failure)>,
     has_lost: bool,

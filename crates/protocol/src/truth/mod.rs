@@ -3,6 +3,7 @@
 //! All of it only grows, and merges in any order. Nothing here sends a message.
 
 mod acknowledged;
+pub mod blocks;
 mod cache;
 mod checkpoints;
 mod disk;
@@ -16,6 +17,7 @@ mod jobs;
 mod kept;
 mod lineage;
 pub mod looking;
+mod output_store;
 mod outputs;
 mod plans;
 mod scrub;

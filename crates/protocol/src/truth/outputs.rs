@@ -1,6 +1,7 @@
 //! The outputs of a job's tasks since its last draft, for a planner that begins again from that draft.
 //!
 //! It asks for them in the order in which they were first needed, so the oldest are kept. Losing one costs its task's time.
+//! Those for which there is no room here go to the [store](super::output_store).
 
 use crate::base::snapshot::NamedOutput;
 use crate::base::tuning::MOST_KEPT_OUTPUTS;
@@ -20,13 +21,17 @@ pub struct Outputs {
 impl Outputs {
     /// Returns whether a checkpoint would change.
     pub(super) fn add(&mut self, task: Name, output: Output, planner: Option<u32>) -> bool {
-        let is_kept = !self.places.contains_key(&task) && self.bytes + weight(&output) <= MOST_KEPT_OUTPUTS;
+        let is_kept = !self.places.contains_key(&task) && self.has_room_for(&output);
         if is_kept {
             self.bytes += weight(&output);
             self.places.insert(task, self.held.len());
             self.held.push((task, output, planner));
         }
         is_kept
+    }
+
+    pub fn has_room_for(&self, output: &Output) -> bool {
+        self.bytes + weight(output) <= MOST_KEPT_OUTPUTS
     }
 
     pub fn get(&self, task: Name) -> Option<&Output> {
@@ -97,7 +102,7 @@ fn so_does_a_draft_that_is_full_of_outputs_of_any_size() {
 }
 
 #[test]
-fn all_outputs_since_a_draft_are_saved() {
+fn a_stopped_job_takes_along_all_outputs_since_a_draft() {
     let mut outputs = Outputs::default();
     for kind in ["a", "b", "c"] {
         outputs.add(search::tasks::Task::new(kind, Vec::new()).name(), vec![0; 11 << 20].into(), None);

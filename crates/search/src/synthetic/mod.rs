@@ -40,6 +40,8 @@ pub struct Synthetic {
     pub tiles: u64,
     pub rounds: u64,
     pub tile_us: u64,
+    /// Their outputs are padded to this size.
+    pub output_bytes: u64,
 }
 
 impl Synthetic {
@@ -59,6 +61,7 @@ impl Synthetic {
             tiles: 0,
             rounds: 1,
             tile_us: 0,
+            output_bytes: 0,
         }
     }
 
@@ -87,6 +90,7 @@ impl Synthetic {
                 "tiles" => (&mut tree.tiles, 4096),
                 "rounds" => (&mut tree.rounds, 1000),
                 "tile_us" => (&mut tree.tile_us, 1_000_000),
+                "output_bytes" => (&mut tree.output_bytes, 8 << 20),
                 _ => return Err(fault(&format!("unknown key `{key}`"))),
             };
             let value = value.parse().ok().filter(|&value| value <= most);
@@ -164,6 +168,9 @@ impl fmt::Display for Synthetic {
         write!(f, "{MAGIC} nodes={nodes} seed={seed} pace_us={pace_us} improvements={improvements} ")?;
         if self.tiles > 0 {
             write!(f, "tiles={} rounds={} tile_us={} ", self.tiles, self.rounds, self.tile_us)?;
+        }
+        if self.output_bytes > 0 {
+            write!(f, "output_bytes={} ", self.output_bytes)?;
         }
         if prunes + lean > 0 {
             write!(f, "prunes={prunes} lean={lean} ")?;

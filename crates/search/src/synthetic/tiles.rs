@@ -27,7 +27,7 @@ impl Tiled {
         let task = |tile: u64| {
             // From a half to one and a half times as long, since places differ.
             let micros = tree.tile_us / 2 + mix(tree.seed ^ tile) % tree.tile_us.max(1);
-            let own = Block::new([micros, tile, tree.seed].map(u64::to_le_bytes).concat());
+            let own = Block::new([micros, tile, tree.seed, tree.output_bytes].map(u64::to_le_bytes).concat());
             Task::new(Synthetic::TASK, vec![shared.clone(), own]).reusable(self.round == 0)
         };
         (0..tree.tiles).map(task).collect()
@@ -73,7 +73,8 @@ impl Presolver for Tiled {
 
 fn output_of(task: &Task) -> Output {
     let hash = task.inputs().iter().fold(0, |hash, block| mix(hash ^ block.name().short()));
-    noise(hash, 8).collect()
+    let length = task.inputs().last().and_then(|own| own.bytes().last_chunk()).copied();
+    noise(hash, length.map_or(0, u64::from_le_bytes).clamp(8, 8 << 20)).collect()
 }
 
 impl Synthetic {

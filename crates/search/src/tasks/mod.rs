@@ -22,6 +22,10 @@ impl Name {
         u128::from_le_bytes(self.0) as u64
     }
 
+    pub fn to_bytes(self) -> [u8; 16] {
+        self.0
+    }
+
     /// Of a task: whether another job may have it too, so that its output is worth keeping.
     pub fn is_reusable(self) -> bool {
         self.0[15] & 1 == 1

@@ -14,7 +14,7 @@ fn unbooted(size: usize, join: impl Fn(usize) -> Vec<usize>) -> Stage {
     let physics = steady(3, Duration::from_millis(200));
     let mut world = World::new(physics, Library::new(vec![job(1 << 20, 0)]), Dice::new(1));
     let ranked = (0..3 * size).map(|one| world.add_machine((one / size) as Site, 1, join(one))).collect();
-    Stage { world, ranked, log: Vec::new(), ticket: None }
+    Stage { world, ranked, log: Vec::new(), ticket: None, needs: Default::default() }
 }
 
 fn refusal(fleet: &mut Stage, machine: usize) -> Option<String> {

@@ -6,6 +6,7 @@ mod bounds;
 mod catching_up;
 mod checksums;
 mod copies;
+mod deputies;
 mod detours;
 mod drafting;
 mod easy_jobs;

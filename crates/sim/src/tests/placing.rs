@@ -18,7 +18,7 @@ fn fleet_for(size: usize, threads: usize, subjects: Vec<Subject>, seed: u64) -> 
     let ranked =
         Vec::from_iter((0..3 * size).map(|one| world.add_machine((one / size) as Site, threads, vec![0])));
     ranked.iter().for_each(|&machine| world.boot(machine));
-    let mut fleet = Stage { world, ranked, log: Vec::new(), ticket: None };
+    let mut fleet = Stage { world, ranked, log: Vec::new(), ticket: None, needs: Default::default() };
     fleet.wait(12.0);
     let Reply::Ticket(ticket) = fleet.ask(0, Request::Ticket) else { panic!("no ticket") };
     fleet.wait(3.0);

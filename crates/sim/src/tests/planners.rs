@@ -18,7 +18,7 @@ fn fleet(machines: usize, subjects: Vec<Subject>, seed: u64) -> Stage {
         World::new(steady(3, Duration::from_millis(100)), Library::new(subjects), Dice::new(seed));
     let ranked = Vec::from_iter((0..machines).map(|one| world.add_machine((one % 3) as Site, 8, vec![0])));
     ranked.iter().for_each(|&machine| world.boot(machine));
-    let mut fleet = Stage { world, ranked, log: Vec::new(), ticket: None };
+    let mut fleet = Stage { world, ranked, log: Vec::new(), ticket: None, needs: Default::default() };
     fleet.wait(15.0);
     fleet
 }

@@ -5,7 +5,9 @@ use crate::dice::Dice;
 use crate::setup::options;
 use crate::workload::{Library, Subject};
 use crate::world::{Sighting, World};
-use protocol::{BlobId, Event, JobId, Key, Reply, Request, RequestId, Site, Spec, Ticket, Time};
+use protocol::{
+    BlobId, Event, JobId, JobOptions, Key, Needs, Reply, Request, RequestId, Site, Spec, Ticket, Time,
+};
 use search::synthetic::Synthetic;
 use std::ops::Range;
 use std::time::Duration;
@@ -24,6 +26,8 @@ pub struct Stage {
     pub log: Vec<(Time, usize, Sighting)>,
     /// Of that submission.
     pub ticket: Option<Ticket>,
+    /// Of the jobs that it submits.
+    pub needs: Needs,
 }
 
 impl Stage {
@@ -42,7 +46,7 @@ impl Stage {
             Vec::from_iter(machines.map(|(site, threads)| world.add_machine(site, threads, vec![0])));
         ranked.iter().for_each(|&machine| world.boot(machine));
         ranked.sort_by_key(|&machine| (world.machines[machine].id.site, world.machines[machine].id.rank()));
-        let mut stage = Self { world, ranked, log: Vec::new(), ticket: None };
+        let mut stage = Self { world, ranked, log: Vec::new(), ticket: None, needs: Needs::default() };
         stage.wait(10.0);
         stage
     }
@@ -94,7 +98,8 @@ impl Stage {
         self.log.clear();
         self.ticket = Some(ticket.clone());
         let submit = |subject| {
-            let (options, file) = (options(subject), self.world.library.subjects[subject].file.clone());
+            let (options, file) =
+                (self.spec(&ticket, subject).options, self.world.library.subjects[subject].file.clone());
             let request = Request::Submit { ticket: ticket.clone(), options, file };
             self.world.tell(machine, Event::Request(subject as u64, request));
             self.spec(&ticket, subject).id()
@@ -104,7 +109,7 @@ impl Stage {
 
     pub fn spec(&self, ticket: &Ticket, subject: usize) -> Spec {
         let file = BlobId::of(&self.world.library.subjects[subject].file);
-        Spec { ticket: ticket.clone(), options: options(subject), file }
+        Spec { ticket: ticket.clone(), options: JobOptions { needs: self.needs, ..options(subject) }, file }
     }
 
     pub fn have_stored(&self, machines: &[usize], key: Key) -> usize {

@@ -148,8 +148,8 @@ fn a_shared_block_enters_each_site_once() {
     fleet.wait(4.0);
     let site = |machine: usize| fleet.world.machines[machine].id.site;
     let abroad = fleet.chunks().filter(|&(from, to)| site(from) != site(to)).count();
-    // It has 16 whole chunks.
-    assert_eq!((abroad, fleet.chunks().count()), (2 * 16, 23 * 16));
+    // It has 32 whole chunks.
+    assert_eq!((abroad, fleet.chunks().count()), (2 * 32, 23 * 32));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! One machine's disk: what is synced, what is on its way, and the ways in which both are lost.
 
 use crate::dice::Dice;
-use protocol::{BlobId, Bytes, Event, Expected, Key, Time, WriteId, is_intact};
+use protocol::{BlobId, Bytes, Digest, Event, Expected, Key, Time, WriteId, is_intact};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -134,12 +134,26 @@ impl Disk {
                 Some(Event::Written(id, Ok(())))
             }
             Operation::Read if now < self.unreadable_until => Some(Event::Read(key, Err(FAILURE.into()))),
+            Operation::Read if matches!(key, Key::Blocks(_)) => {
+                Some(Event::Read(key, Ok(Some(self.blocks(key).flat_map(|(_, digest)| digest.0).collect()))))
+            }
             Operation::Read => Some(Event::Read(key, Ok(self.get(key).cloned()))),
+            Operation::Delete if matches!(key, Key::Blocks(_)) => {
+                Vec::from_iter(self.blocks(key)).into_iter().for_each(|(block, _)| self.replace(block, None));
+                None
+            }
             Operation::Delete => {
                 self.replace(key, None);
                 None
             }
         }
+    }
+
+    fn blocks(&self, all: Key) -> impl Iterator<Item = (Key, Digest)> {
+        self.synced.keys().filter_map(move |&key| match key {
+            Key::Block(job, digest) if Key::Blocks(job) == all => Some((key, digest)),
+            _ => None,
+        })
     }
 
     /// The power goes. A write that had begun may or may not have reached the disk. Returns those that did.

@@ -236,7 +236,8 @@ impl World {
                 Effect::Start(worker, task) => self.start(machine, worker, task),
                 Effect::Order(worker, order) => self.order(machine, worker, order),
                 Effect::Load(load) => {
-                    let delay = self.dice.up_to(REACTION * 4) * self.machines[machine].slowdown;
+                    let delay =
+                        (self.parse_time + self.dice.up_to(REACTION * 4)) * self.machines[machine].slowdown;
                     self.schedule(machine, delay, Input::Load(load));
                 }
                 Effect::Note(note) => self.sightings.push((machine, Sighting::Noted(note))),

@@ -163,6 +163,8 @@ pub(crate) struct World {
     pub network: Network,
     pub library: Library,
     pub sightings: Vec<(usize, Sighting)>,
+    /// What each load takes beyond the usual.
+    pub parse_time: Duration,
     worker_memory: machine::WorkerMemory,
     /// For each address that was ever given out, the machine that has it now.
     owners: Vec<Option<usize>>,
@@ -183,6 +185,7 @@ impl World {
             network,
             library,
             sightings: Vec::new(),
+            parse_time: Duration::ZERO,
             worker_memory: Default::default(),
             owners: Vec::new(),
             agenda: Agenda::new(),

@@ -119,7 +119,6 @@ impl Body {
     /// The one job that the message is about, which the receiver must already know.
     pub fn job(&self) -> Option<JobId> {
         match self {
-            Self::WantChunk { job, .. } | Self::Chunk { job, .. } => Some(*job),
             Self::Vote(vote) => Some(vote.job),
             Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
             Self::Kept(job, _) | Self::WantKept(job) => Some(*job),

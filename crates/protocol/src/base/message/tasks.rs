@@ -1,7 +1,7 @@
 //! Between the peer that holds a job's presolve, its **planner**, and the helpers that run its tasks.
 
 use crate::base::snapshot::NamedOutput;
-use crate::{Lane, PeerId};
+use crate::{BlobId, Lane, PeerId};
 use search::tasks::Name;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -29,10 +29,26 @@ pub enum Tasks {
     Withdraw(Name),
     /// The planner of this boot has them, or is being sent them.
     Outputs(u32, Vec<NamedOutput>),
-    /// The planner of this boot asks for those that earlier jobs have left.
+    /// The planner of this boot asks for those that earlier jobs have left, or that are only on the disk.
     WantOutputs(u32, Vec<Name>),
-    WantChunk(Name, u32),
-    Chunk(Name, u32, ByteBuf),
+    /// To the planner's deputy, a few times a beat.
+    Appointment(Appointment),
+    /// Its answer.
+    Following,
+    Dismissal,
+    /// The planner of this boot has taken over from the one that gave this task.
+    Adopt(u32, Name),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Appointment {
+    pub boot: u32,
+    /// Of the planner's claim.
+    pub generation: u32,
+    /// As in its [`Means`](crate::Means). A presolve may divide its work by that.
+    pub helpers: u32,
+    /// Who runs the tasks that would be dear to begin again.
+    pub leases: Vec<(Name, PeerId)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,8 +56,7 @@ pub enum Input {
     Enclosed(ByteBuf),
     /// One that is large, or shared by several tasks. A helper that lacks it fetches it from the `source`.
     Named {
-        name: Name,
-        length: u32,
+        id: BlobId,
         source: PeerId,
     },
 }
@@ -49,7 +64,7 @@ pub enum Input {
 impl Tasks {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Give { .. } | Self::Outputs(..) | Self::Chunk(..) => Lane::Bulk,
+            Self::Give { .. } | Self::Outputs(..) => Lane::Bulk,
             _ => Lane::Urgent,
         }
     }

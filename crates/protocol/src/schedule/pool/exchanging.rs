@@ -12,7 +12,7 @@ use crate::base::outbox::Outbox;
 use crate::base::task::Work;
 use crate::base::tuning::LARGEST_OUTPUT;
 use crate::overlay::Overlay;
-use crate::spread::send_reused;
+use crate::spread::send_wanted;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Order, PeerId};
 use search::mix;
@@ -29,7 +29,7 @@ impl Pool {
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        let Exchange { dispatches, errands, blocks, .. } = &mut self.exchange;
+        let Exchange { dispatches, errands, .. } = &mut self.exchange;
         let new = || Errands::new(out);
         match message {
             // It may overtake the job's summary.
@@ -37,9 +37,12 @@ impl Pool {
                 errands.entry((id, planner)).or_insert_with(new).on_offer(out);
                 offer_at_home(id, planner, more as usize, |_| false, jobs, overlay, out);
             }
-            Tasks::Give { .. } => {
-                errands.entry((id, from)).or_insert_with(new).on_give((id, from), message, blocks, out)
-            }
+            Tasks::Give { .. } => errands.entry((id, from)).or_insert_with(new).on_give(
+                (id, from),
+                message,
+                &mut jobs.blocks,
+                out,
+            ),
             Tasks::Withdraw(name) => {
                 errands.entry((id, from)).and_modify(|errands| errands.withdraw(name));
                 self.abort_errand(id, name, from, out);
@@ -55,9 +58,30 @@ impl Pool {
                     self.on_output(job, name, output.into_vec().into(), (from, boot), out);
                 }
             }
-            Tasks::WantOutputs(boot, tasks) => send_reused(from, id, boot, &tasks, jobs, out),
-            Tasks::WantChunk(name, index) => blocks.on_wanted(from, (id, name), index, out),
-            Tasks::Chunk(name, index, chunk) => blocks.on_chunk((id, name), index, chunk, out),
+            Tasks::WantOutputs(boot, tasks) => send_wanted(from, id, boot, &tasks, jobs, out),
+            Tasks::Appointment(appointment) => {
+                if let Some(job) = jobs.get(id) {
+                    self.on_appointment(from, job, appointment, out);
+                }
+            }
+            Tasks::Following => self.deputies.on_following(from, id, out),
+            Tasks::Dismissal => self.deputies.on_dismissal(from, id),
+            Tasks::Adopt(boot, name) => {
+                let errands = errands.entry((id, from)).or_insert_with(new);
+                errands.on_offer(out);
+                let running = self.workers.iter_mut().filter(|slot| slot.job == id && slot.is_active());
+                let output = jobs.get(id).and_then(|job| job.plans.outputs()?.get(name));
+                match (
+                    running
+                        .map(|slot| &mut slot.task)
+                        .find(|it| it.errand().is_some_and(|it| it.name == name)),
+                    output,
+                ) {
+                    (Some(task), _) => *task = Task::Errand(Errand { name, planner: from, boot }),
+                    (None, Some(output)) => send_output(from, id, boot, name, output, out),
+                    (None, None) => errands.give_back(name),
+                }
+            }
         }
     }
 
@@ -70,7 +94,7 @@ impl Pool {
         overlay: &Overlay,
         out: &mut Outbox,
     ) {
-        let dispatch = self.exchange.dispatches.entry(job.id).or_insert_with(|| Dispatch::new(job.id));
+        let dispatch = self.exchange.dispatches.entry(job.id).or_insert_with(|| Dispatch::new(job));
         match notice {
             Notice::Posted(mut tasks) => {
                 if job.plans.held().is_none() {
@@ -109,8 +133,7 @@ impl Pool {
         match output.filter(|output| is_own || output.len() <= LARGEST_OUTPUT) {
             Some(output) => {
                 if !is_own {
-                    let outputs = vec![(name, output.to_vec().into())];
-                    out.send(planner, Body::Tasks(job.id, Tasks::Outputs(boot, outputs)));
+                    send_output(planner, job.id, boot, name, &output, out);
                 }
                 self.on_output(job, name, output, (out.me(), boot), out);
             }
@@ -140,10 +163,19 @@ impl Pool {
             let planners = self.workers.iter().filter(|slot| slot.job == job.id && slot.task.is_planner());
             planners.for_each(|slot| slot.order(Order::Output(name, output.clone()), out));
             self.abort_errand(job.id, name, out.me(), out);
+            out.stats.tasks += u64::from(self.standby != Some(job.id));
+            if let Some(deputy) = self.deputies.of(job.id).filter(|_| output.len() <= LARGEST_OUTPUT) {
+                send_output(deputy, job.id, out.config().boot(), name, &output, out);
+            }
         }
         if output.len() <= LARGEST_OUTPUT {
             job.hints.reusable.extend(name.is_reusable().then(|| (name, output.clone())));
-            job.plans.add_output(name, output, Some(boot));
+            match job.plans.outputs() {
+                Some(held) if held.get(name).is_none() && !held.has_room_for(&output) => {
+                    job.output_store.incoming.push((name, output))
+                }
+                _ => job.plans.add_output(name, output, Some(boot)),
+            }
         }
     }
 
@@ -158,8 +190,8 @@ impl Pool {
 /// Which tasks get threads.
 impl Pool {
     /// Once a beat.
-    pub(super) fn review_tasks(&mut self, jobs: &Jobs, out: &mut Outbox) {
-        let Exchange { dispatches, errands, blocks, unshared } = &mut self.exchange;
+    pub(super) fn review_tasks(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        let Exchange { dispatches, errands, unshared } = &mut self.exchange;
         unshared.retain(|&job| jobs.get(job).is_some_and(is_presolved));
         dispatches.values_mut().for_each(|dispatch| dispatch.end_lapsed_leases(out));
         // What is queued for a planner that has died is still run, since its successor may want it.
@@ -170,16 +202,18 @@ impl Pool {
                 || self.workers.any(is_running)
                 || (errands.has_queue() && out.since(errands.invited) < out.timing.block_kept())
         });
+        let mut blocks = std::mem::take(&mut jobs.blocks);
         blocks.review(|job| jobs.get(job).is_some_and(is_presolved), out);
+        jobs.blocks = blocks;
     }
 
     /// Memory is short. If no thread is left to give up, a planner does without its helpers, and without what it
     /// holds for them, before its job is blamed. Returns whether it had any.
-    pub(super) fn stop_sharing(&mut self, out: &Outbox) -> bool {
-        let Exchange { dispatches, blocks, unshared, .. } = &mut self.exchange;
+    pub(super) fn stop_sharing(&mut self, jobs: &mut Jobs, out: &Outbox) -> bool {
+        let Exchange { dispatches, unshared, .. } = &mut self.exchange;
         let before = unshared.len();
         for (&job, _) in dispatches.iter().filter(|(_, it)| it.has_shared && out.threads() == 1) {
-            blocks.forget(job);
+            jobs.blocks.forget(job);
             unshared.insert(job);
         }
         unshared.len() > before
@@ -190,6 +224,7 @@ impl Pool {
         for id in Vec::from_iter(self.exchange.dispatches.keys().copied()) {
             let rests = self.exchange.errands.get(&(id, out.me())).is_some_and(|it| it.is_resting(out));
             while !rests
+                && !self.workers.stands_by_for(id)
                 && let Some(task) = self.exchange.dispatches[&id].next_for_own_thread(out)
                 && self.make_room_for_task(id, is_queue_served, jobs, out)
                 && let Some(job) = jobs.wake(id)
@@ -200,9 +235,8 @@ impl Pool {
             }
         }
         for key @ (id, planner) in self.planners_by_draw(jobs, out) {
-            while let Exchange { errands, blocks, .. } = &mut self.exchange
-                && let Some(errands) = errands.get_mut(&key)
-                && errands.is_ready(id, blocks, out)
+            while let Some(errands) = self.exchange.errands.get_mut(&key)
+                && errands.is_ready(id, &mut jobs.blocks, out)
                 // One that was told to stop still has its memory.
                 && self.workers.count(|slot| slot.task.errand().is_some()) < errands.most_at_once(out)
                 && self.make_room_for_task(id, is_queue_served, jobs, out)
@@ -218,18 +252,18 @@ impl Pool {
 
     /// Hands out what this peer's threads have left, and asks for what they could run.
     pub fn exchange_tasks(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-        let Self {
-            exchange: Exchange { dispatches, blocks, unshared, .. }, workers, presolves, queue, ..
-        } = self;
+        let Self { exchange: Exchange { dispatches, unshared, .. }, workers, presolves, queue, .. } = self;
         dispatches.retain(|&id, dispatch| {
             let plans = |slot: &Slot| slot.job == id && slot.task.is_planner() && !slot.is_aborted();
             let is_planned = workers.any(plans) || (presolves.is_paused(id) && queue.len_of(id) > 0);
             if !is_planned {
                 dispatch.close_all(out)
-            } else if !unshared.contains(&id) {
-                dispatch.advance(blocks, jobs, overlay, out)
+            } else if !unshared.contains(&id) && !workers.stands_by_for(id) {
+                dispatch.advance(jobs, overlay, out)
             }
-            if let Some(hints) = jobs.hints_mut(id).filter(|_| dispatch.has_waiting()) {
+            if let Some(hints) =
+                jobs.hints_mut(id).filter(|_| dispatch.has_waiting() && !workers.stands_by_for(id))
+            {
                 hints.invited = Some(out.now());
             }
             is_planned
@@ -247,6 +281,7 @@ impl Pool {
                 let left = if self.borrowing.contains(&id) { for_errands } else { left };
                 (left + self.threads_to_lend(job, jobs, out)).max(self.due_beside_searches(job, jobs, out))
             });
+            let threads = threads.saturating_sub((self.deputies.duty() == Some(id)).into());
             let Some(errands) = self.exchange.errands.get_mut(&key) else { continue };
             let threads = if errands.is_resting(out) { 0 } else { threads.min(errands.most_at_once(out)) };
             let own = self.workers.iter().filter(|slot| slot.job == id && !slot.is_dismissed());
@@ -313,6 +348,10 @@ impl Pool {
             || (is_owed && self.take_from_searches(jobs, out)))
             && self.workers.len() < self.throttle.most_workers(out)
     }
+}
+
+fn send_output(to: PeerId, job: JobId, boot: u32, task: Name, output: &Output, out: &mut Outbox) {
+    out.send(to, Body::Tasks(job, Tasks::Outputs(boot, vec![(task, output.to_vec().into())])));
 }
 
 pub(super) fn is_presolved(job: &Job) -> bool {

@@ -4,6 +4,8 @@
 //! `scheduler`, and which job holds memory in `rooms`. Both go by the `shares`, through a `fair_queue`.
 
 mod blame;
+mod deputies;
+mod deputising;
 pub mod division;
 mod exchanging;
 mod fair_queue;
@@ -30,6 +32,7 @@ use crate::overlay::Overlay;
 use crate::truth::{Held, Job, Jobs};
 use crate::{JobId, Mib, Note, Order, Time};
 use blame::Blame;
+use deputies::Deputies;
 use fair_queue::FairQueue;
 use memory::Throttle;
 use outlooks::Outlooks;
@@ -59,9 +62,12 @@ pub struct Pool {
     pub steals_from: Time,
     /// Presolves that have just come or made a draft, and so could move with nothing lost.
     pub to_place: BTreeSet<JobId>,
+    /// Searches that this peer is leaving, to help with a root.
+    pub to_hand_on: BTreeSet<JobId>,
     /// The queued presolves that will begin once their files are parsed.
     next: Vec<JobId>,
     standby: Option<JobId>,
+    deputies: Deputies,
     /// For the threads.
     turns: FairQueue,
     /// Those of its jobs that are there for other planners' tasks.
@@ -146,6 +152,10 @@ impl Pool {
         true
     }
 
+    pub fn is_yielding(&self, job: JobId) -> bool {
+        self.workers.any(|slot| slot.job == job && slot.state() == State::Stopping)
+    }
+
     /// What its workers leave is queued.
     pub fn yield_all(&mut self, job: JobId, out: &mut Outbox) {
         for slot in self.workers.iter_mut().filter(|slot| slot.job == job && slot.is_active()) {
@@ -209,7 +219,7 @@ impl Pool {
         // One that moved on while its file was being parsed would have every idle peer parse it in turn.
         let is_being_parsed =
             self.next.contains(&job.id) && job.file.instance().is_none() && !job.file.lacks_memory();
-        let is_warm = self.presolves.is_warm(job.id, out);
+        let is_warm = self.presolves.is_warm(job.id, out) || self.workers.stands_by_for(job.id);
         job.is_ready() && job.search().is_none() && (is_being_parsed || is_warm)
     }
 
@@ -239,7 +249,7 @@ impl Pool {
     pub fn on_short_of_memory(&mut self, requests: Mib, cursors: bool, jobs: &mut Jobs, out: &mut Outbox) {
         if !self.throttle.is_paused() {
             let paused = self.presolves.drop_all();
-            let had_more = self.outlooks.give_up(jobs) | self.stop_sharing(out);
+            let had_more = self.outlooks.give_up(jobs) | self.stop_sharing(jobs, out);
             let loose = requests.saturating_add(jobs.free_what_is_idle(out));
             if let Some(job) = self.throttle.on_shortage(loose, paused, had_more, &mut self.workers, out) {
                 self.blame.consider(job, loose, cursors, jobs, out);
@@ -306,7 +316,7 @@ impl Pool {
     }
 
     /// Once a beat: what goes on beside the claimed work.
-    pub fn beat(&mut self, jobs: &Jobs, out: &mut Outbox) {
+    pub fn beat(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         let silent = self.workers.iter().filter(|slot| out.since(slot.heard) > out.timing.silence());
         silent.collect::<Vec<_>>().into_iter().for_each(|slot| slot.order(Order::Ping, out));
         self.review_tasks(jobs, out);

@@ -87,7 +87,8 @@ impl Pool {
                 slot.task.told().into_iter().for_each(|told| told.cost = told.cost.min(solution.cost));
                 job.found_whole(solution, out);
             }
-            (Report::Draft(..) | Report::Notice(_), _) if slot.is_dismissed() => {}
+            (Report::Draft(..), _) if slot.is_dismissed() => {}
+            (Report::Notice(_), _) if slot.state() == State::Dismissed => {}
             (Report::Draft(id, bytes), _) => {
                 slot.task.told().into_iter().for_each(|told| told.knows(id));
                 job.plans.add_draft(id, bytes);

@@ -7,18 +7,21 @@ use super::Pool;
 use super::means::within_memory;
 use super::task::Task;
 use super::workers::State;
-use crate::PeerId;
 use crate::base::bookmark::is_bookmark;
 use crate::base::outbox::Outbox;
+use crate::base::task::Means;
 use crate::overlay::Overlay;
 use crate::schedule::machines::idle_machines;
 use crate::schedule::queue::End;
 use crate::truth::{Job, Jobs};
+use crate::{JobId, PeerId};
 
 impl Pool {
     /// A standby whose peer has got the presolve itself becomes its planner.
-    pub fn promote_standby(&mut self, jobs: &mut Jobs, out: &Outbox) {
+    pub fn promote_standby(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
+        self.succeed_silent_planner(jobs, out);
         if let Some(slot) = self.workers.iter_mut().find(|slot| slot.state() == State::Standby)
+            && self.deputies.duty() != Some(slot.job)
             && self.queue.len_of(slot.job) > 0
             && let Some(job) = jobs.wake(slot.job)
             && let Task::Presolve { generation, .. } = &mut slot.task
@@ -30,7 +33,13 @@ impl Pool {
     }
 
     pub fn stand_by(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
-        if self.busy() + self.queue.len() > 0 || self.is_leaving || out.threads() == 0 {
+        self.appoint_deputies(jobs, overlay, out);
+        let was_deputy = std::mem::take(&mut self.deputies.is_on_duty);
+        if self.deputise(jobs, out) {
+            self.deputies.is_on_duty = true;
+            return;
+        }
+        if self.busy() + self.queue.len() > 0 || was_deputy || self.is_leaving || out.threads() == 0 {
             self.standby = None;
             self.workers
                 .iter_mut()
@@ -44,13 +53,19 @@ impl Pool {
                     .find(|job| drawn(job, &is_idle, overlay, out) == Some(out.me()))
                     .map(|job| job.id);
             }
-            let job = self.standby.and_then(|job| jobs.wake(job)).filter(|job| job.plans.missing().is_none());
-            let Some(job) = job.filter(|job| job.is_ready() && job.search().is_none()) else { return };
-            let means = within_memory(job, out.threads(), 0, out);
-            if let Some((task, work)) = self.presolves.resume(job, 0, means, out) {
-                self.workers.start(job, task, work, out);
-                self.workers.iter_mut().for_each(|slot| slot.set_state(State::Standby));
+            if let Some(job) = self.standby.and_then(|job| jobs.get(job)) {
+                self.start_standby(job.id, within_memory(job, out.threads(), 0, out), jobs, out);
             }
+        }
+    }
+
+    pub(super) fn start_standby(&mut self, id: JobId, means: Means, jobs: &mut Jobs, out: &mut Outbox) {
+        let job = jobs.wake(id).filter(|job| job.plans.missing().is_none());
+        if let Some(job) = job.filter(|job| job.is_ready() && job.search().is_none())
+            && let Some((task, work)) = self.presolves.resume(job, 0, means, out)
+        {
+            self.workers.start(job, task, work, out);
+            self.workers.iter_mut().last().into_iter().for_each(|slot| slot.set_state(State::Standby));
         }
     }
 }

@@ -115,6 +115,10 @@ impl Workers {
         self.iter().any(which)
     }
 
+    pub fn stands_by_for(&self, job: JobId) -> bool {
+        self.any(|slot| slot.job == job && slot.state == State::Standby)
+    }
+
     pub fn free_threads(&self, out: &Outbox) -> usize {
         out.threads().saturating_sub(self.count(Slot::is_active))
     }

@@ -18,6 +18,7 @@ use super::fit::Fit;
 use super::held_verdict::HeldVerdict;
 use super::hints::Hints;
 use super::kept::Kept;
+use super::output_store::OutputStore;
 use super::plans::Plans;
 use super::tree::{Need, Stored, Tree};
 use super::upload::Elsewhere;
@@ -38,6 +39,7 @@ pub struct Job {
     pub file: File,
     pub fit: Fit,
     pub plans: Plans,
+    pub output_store: OutputStore,
     /// What is left of the search once the job has stopped unproved.
     pub kept: Kept,
     pub tree: Tree,
@@ -89,6 +91,7 @@ impl Job {
             file: File::default(),
             fit: Fit::new(spec.options.needs, me),
             plans: Plans::default(),
+            output_store: OutputStore::default(),
             kept: Kept::default(),
             tree: Tree::default(),
             acknowledged: Acknowledgement::default(),
@@ -255,6 +258,9 @@ impl Job {
         if !is_leaf {
             self.plans.make_storable();
         }
+        let (draft, is_over) =
+            (self.plans.held().map(|it| it.id), !self.is_running() || self.search().is_some());
+        let storing = self.output_store.advance(self.id, draft, is_over, out);
         self.follow_upload(out);
         let is_early = self.awaits_second_site(out);
         let unended = self.verdict_until_the_file_comes();
@@ -279,7 +285,7 @@ impl Job {
         }
         let keeping = !self.is_running() && self.kept.advance(out);
         debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
-        self.is_running() || loading || saving || keeping || checking || self.awaits_upload()
+        self.is_running() || loading || saving || storing || keeping || checking || self.awaits_upload()
     }
 
     pub fn on_loaded(&mut self, output: Result<Output, Failure>, out: &mut Outbox) {

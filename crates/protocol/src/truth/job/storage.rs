@@ -12,6 +12,7 @@ use crate::truth::disk::{Disk, RecordVersion};
 use crate::truth::file::File;
 use crate::truth::held_verdict::HeldVerdict;
 use crate::truth::kept::Kept;
+use crate::truth::output_store::OutputStore;
 use crate::truth::tree::Stored;
 use crate::truth::{JobRecord, SavePoint, Upload};
 use crate::{Bytes, Effect, Key, Note, Time};
@@ -37,7 +38,7 @@ impl Job {
         let me = (out.config().memory, out.identity());
         let mut job = Self::of_record(unseal(bytes).filter(is_sound)?, me, out.now());
         if job.is_running() {
-            job.plans.awaits_disk = true;
+            (job.plans.awaits_disk, job.output_store) = (true, OutputStore::unlisted());
             job.disk.progress.read(job.id, out);
             job.disk.awaits_age = job.spec.options.time_limit.is_some();
             if job.disk.awaits_age {
@@ -263,7 +264,9 @@ impl Job {
 
     /// A read that has failed is being repeated.
     pub fn on_read(&mut self, key: Key, read: Result<Option<Bytes>, String>, out: &mut Outbox) {
-        if let Key::File(_) = key {
+        if key.is_of_blocks() {
+            self.output_store.on_read(key, read.ok().flatten());
+        } else if let Key::File(_) = key {
             let is_lost = match read {
                 Ok(bytes) => self.file.on_read(self.spec.file, bytes),
                 Err(_) => self.file.on_unreadable(),
@@ -318,6 +321,9 @@ impl Job {
     }
 
     pub fn on_written(&mut self, key: Key, synced: bool, out: &mut Outbox) {
+        if key.is_of_blocks() {
+            return self.output_store.on_written();
+        }
         self.disk.on_written(key, synced, out);
         if synced && matches!(key, Key::File(_)) {
             self.file.on_synced();

@@ -3,7 +3,6 @@
 //! All of it is hints. Helpers of the planner's own site come first. A task whose lease runs out is given again, and one
 //! that is slow is given to a second helper as well, once none is left to begin.
 
-use super::blocks::Blocks;
 use crate::base::message::{Body, Input, Tasks};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
@@ -12,7 +11,8 @@ use crate::base::tuning::{
 };
 use crate::overlay::Overlay;
 use crate::schedule::machines::idle_machines;
-use crate::truth::Jobs;
+use crate::truth::blocks::{Blocks, id_of};
+use crate::truth::{Job, Jobs};
 use crate::{JobId, MAX_BLOB_BYTES, PeerId, Time};
 use rand::seq::IteratorRandom;
 use search::mix;
@@ -23,6 +23,8 @@ use std::time::Duration;
 #[derive(Default)]
 pub struct Dispatch {
     job: JobId,
+    /// It began from a draft, so an earlier planner may have left outputs on a disk.
+    is_successor: bool,
     open: BTreeMap<Name, Open>,
     /// The open tasks that nobody holds, in the order of their posting.
     waiting: BTreeMap<u64, Name>,
@@ -37,6 +39,8 @@ pub struct Dispatch {
     offered: Option<Time>,
     /// When to ask the other sites what earlier jobs have left. A site with threads for all tasks is quicker without.
     asks_abroad: Option<Time>,
+    /// Who ran which for the last planner, until this one has posted it too.
+    inherited: BTreeMap<Name, PeerId>,
     /// Whether another peer has been given any task.
     pub has_shared: bool,
 }
@@ -65,8 +69,8 @@ struct Lease {
 }
 
 impl Dispatch {
-    pub fn new(job: JobId) -> Self {
-        Self { job, ..Self::default() }
+    pub fn new(job: &Job) -> Self {
+        Self { job: job.id, is_successor: job.plans.held().is_some(), ..Self::default() }
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -74,15 +78,20 @@ impl Dispatch {
     }
 
     fn ask_for_outputs(&self, peers: &[PeerId], tasks: impl Iterator<Item = Name>, out: &mut Outbox) {
-        let tasks = Vec::from_iter(tasks.filter(|task| task.is_reusable()));
+        let tasks = Vec::from_iter(tasks.filter(|task| task.is_reusable() || self.is_successor));
         if !tasks.is_empty() {
             out.send_to_all(peers, Body::Tasks(self.job, Tasks::WantOutputs(out.config().boot(), tasks)));
         }
     }
 
     pub fn post(&mut self, tasks: Vec<Task>, overlay: &Overlay, out: &mut Outbox) {
-        let gateway = overlay.usable(out.me().site).first().copied().unwrap_or(out.me());
-        self.ask_for_outputs(&[gateway], tasks.iter().map(Task::name), out);
+        let gateways =
+            overlay.usable(out.me().site).iter().copied().take(if self.is_successor { GATEWAYS } else { 1 });
+        let mut holders = Vec::from_iter(gateways);
+        holders.extend(
+            (holders.is_empty() || self.is_successor && !holders.contains(&out.me())).then_some(out.me()),
+        );
+        self.ask_for_outputs(&holders, tasks.iter().map(Task::name), out);
         self.asks_abroad = Some(out.now() + out.timing.steal());
         if self.open.is_empty() {
             (self.began, self.usual, self.offered) = (out.now(), None, None);
@@ -111,13 +120,35 @@ impl Dispatch {
                 );
             }
         }
+        self.adopt(out);
+    }
+
+    pub fn long_leases(&self, out: &Outbox) -> Vec<(Name, PeerId)> {
+        let others = self.helpers.iter().filter(|(peer, _)| **peer != out.me());
+        let leases = others.flat_map(|(&peer, helper)| helper.held.iter().map(move |it| (peer, it)));
+        let long = leases.filter(|(_, (_, lease))| out.since(lease.given) >= out.timing.retry());
+        long.map(|(peer, (&name, _))| (name, peer)).collect()
+    }
+
+    pub fn inherit(&mut self, leases: Vec<(Name, PeerId)>, out: &mut Outbox) {
+        self.inherited = leases.into_iter().filter(|&(_, peer)| peer != out.me()).collect();
+        self.began = out.now();
+        self.adopt(out);
+    }
+
+    fn adopt(&mut self, out: &mut Outbox) {
+        for (name, peer) in
+            Vec::from_iter(self.inherited.extract_if(.., |name, _| self.open.contains_key(name)))
+        {
+            self.hold(name, peer, out);
+            out.send(peer, Body::Tasks(self.job, Tasks::Adopt(out.config().boot(), name)));
+        }
     }
 
     /// Ends a task that `author` has run, or that is not wanted. Returns whether it was open.
     pub fn close(&mut self, name: Name, author: Option<PeerId>, out: &mut Outbox) -> bool {
         let Some(open) = self.open.remove(&name) else { return false };
         self.waiting.remove(&open.serial);
-        out.stats.tasks += u64::from(author.is_some());
         for holder in open.holders {
             let Some(helper) = self.helpers.get_mut(&holder) else { continue };
             match helper.held.remove(&name) {
@@ -210,7 +241,7 @@ impl Dispatch {
         Some(self.open[&next].task.clone())
     }
 
-    pub fn advance(&mut self, blocks: &mut Blocks, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
+    pub fn advance(&mut self, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         let mut slow = self.slow(out);
         if self.waiting.is_empty() && slow.is_empty() {
             return;
@@ -236,7 +267,7 @@ impl Dispatch {
                     && (depth == 1 || self.waiting.len() > all_threads)
                     && let Some(name) = self.next_for(peer, &mut slow, out)
                 {
-                    self.give(name, peer, blocks, out);
+                    self.give(name, peer, &mut jobs.blocks, out);
                 }
             }
         }
@@ -284,9 +315,9 @@ impl Dispatch {
             if is_enclosed {
                 return Input::Enclosed(block.bytes().to_vec().into());
             }
-            blocks.keep(self.job, block, out);
+            blocks.keep(self.job, id_of(block), block.clone(), out);
             let source = source_for(peer, self.receivers.entry(block.name()).or_default(), out);
-            Input::Named { name: block.name(), length: block.bytes().len() as u32, source }
+            Input::Named { id: id_of(block), source }
         };
         let inputs = task.inputs().iter().zip(is_enclosed).map(input).collect();
         let give = Tasks::Give { boot: out.config().boot(), name, kind: task.kind().into(), inputs };

@@ -1,10 +1,10 @@
 //! The helper's side: the tasks that other peers have given it, and what it tells them.
 
-use super::blocks::Blocks;
 use crate::base::message::{Body, Input, Tasks};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{LEAST_TASK_MEMORY, MEMORY_PER_TASK_BYTE};
-use crate::{JobId, PeerId, Time};
+use crate::truth::blocks::Blocks;
+use crate::{BlobId, JobId, PeerId, Time};
 use search::flaws::{Flaw, is_planted};
 use search::tasks::{Block, Name, Task};
 use std::collections::VecDeque;
@@ -28,7 +28,7 @@ struct Errand {
     name: Name,
     kind: String,
     /// `Err` while it is being fetched.
-    inputs: Vec<Result<Block, Name>>,
+    inputs: Vec<Result<Block, BlobId>>,
 }
 
 fn memory(out: &Outbox) -> u64 {
@@ -68,7 +68,7 @@ impl Errands {
         let Tasks::Give { boot, name, kind, inputs } = give else { return };
         let length = |input: &Input| match input {
             Input::Enclosed(bytes) => bytes.len() as u64,
-            Input::Named { length, .. } => u64::from(*length),
+            Input::Named { id, .. } => u64::from(id.length),
         };
         self.invited = out.now();
         let weight = inputs.iter().map(length).sum::<u64>() * MEMORY_PER_TASK_BYTE;
@@ -78,9 +78,9 @@ impl Errands {
         self.weight = self.weight.max(weight);
         let open = |input| match input {
             Input::Enclosed(bytes) => Ok(Block::new(bytes.into_vec())),
-            Input::Named { name, length, source } => {
-                blocks.fetch((job, name), length, [source, planner], out);
-                Err(name)
+            Input::Named { id, source } => {
+                blocks.want(job, id, source, planner, out);
+                Err(id)
             }
         };
         if self.queue.iter().all(|errand| errand.name != name) {
@@ -92,17 +92,21 @@ impl Errands {
         self.queue.retain(|errand| errand.name != name);
     }
 
+    pub fn give_back(&mut self, name: Name) {
+        self.returned.push(name);
+    }
+
     /// It could not run this one, and would likely fail at the next.
     pub fn give_up(&mut self, name: Name, out: &Outbox) {
-        self.returned.push(name);
+        self.give_back(name);
         self.rests_until = out.now() + out.timing.back_off();
     }
 
     /// Whether the first task has all its blocks.
     pub fn is_ready(&mut self, job: JobId, blocks: &mut Blocks, out: &Outbox) -> bool {
         for input in self.queue.front_mut().into_iter().flat_map(|errand| &mut errand.inputs) {
-            if let Some(block) = input.as_ref().err().and_then(|&name| blocks.get(job, name, out)) {
-                *input = Ok(block);
+            if let Some(block) = input.as_ref().err().and_then(|&id| blocks.get(job, id, out)) {
+                *input = Ok(block.clone());
             }
         }
         self.queue.front().is_some_and(|errand| errand.inputs.iter().all(Result::is_ok))

@@ -1,14 +1,12 @@
 //! A presolve's [tasks](search::tasks), on this peer's threads and on other peers'.
 //!
-//! The peer that holds the presolve hands them out (`dispatch`). A helper needs only their blocks (`errands`, `blocks`),
+//! The peer that holds the presolve hands them out (`dispatch`). A helper needs only their blocks (`errands`),
 //! and reads neither the job's file nor its draft. Nothing here waits for a beat, but to find that a helper is gone.
 
-pub(super) mod blocks;
 pub(super) mod dispatch;
 pub(super) mod errands;
 
 use crate::{JobId, PeerId};
-use blocks::Blocks;
 use dispatch::Dispatch;
 use errands::Errands;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +16,6 @@ pub struct Exchange {
     pub(super) dispatches: BTreeMap<JobId, Dispatch>,
     /// By job and planner.
     pub(super) errands: BTreeMap<(JobId, PeerId), Errands>,
-    pub(super) blocks: Blocks,
     /// The jobs whose tasks this peer has no memory to hand out.
     pub(super) unshared: BTreeSet<JobId>,
 }
