@@ -5,7 +5,9 @@
 //! can be tight and still never refuse an honest proof.
 
 use crate::Checked;
-use crate::format::{Argument, Dual, Inequality, Leaf, Method, Move, Record, Region, RouteRecord, Step};
+use crate::format::{
+    Argument, Dual, Inequality, Leaf, Method, Move, Record, Region, RingRecord, RouteRecord, Step,
+};
 use crate::rejection::rejection;
 
 /// Unpacked bytes for each stored byte. Real records have up to 4.
@@ -38,6 +40,11 @@ pub fn for_passes(record: &Record) -> u64 {
             // Each node may price all the weights.
             let weights: u64 = cuts.iter().map(|cut| cut.weights.len() as u64).sum();
             BYTES_PER_PASS * cuts.len() as u64 + (BYTES_PER_PASS + for_work(weights)) * nodes.len() as u64
+        }
+        Record::Rings(RingRecord::Plan(_)) => BYTES_PER_PASS,
+        // A row visits the edges of the vertices that it names.
+        Record::Rings(RingRecord::Node { prices, .. }) => {
+            BYTES_PER_PASS + BYTES_PER_COVER_PASS * prices.len() as u64
         }
         Record::Reductions { steps, .. } => steps.iter().map(for_step).sum(),
         Record::Fragment { moves, .. } => for_moves(moves),

@@ -1,12 +1,15 @@
 //! Checks a whole certificate. One thread follows the reductions, and the others take lemmas and fragments.
 //! Memory holds the graph, the refuted frontier and a record or two for each thread.
 
-use crate::format::{Claim, Division, Ends, Literal, Move, PieceId, Record, RouteRecord, Step};
+use crate::format::{Claim, Division, Ends, Literal, Move, PieceId, Record, RingRecord, RouteRecord, Step};
 use crate::network::Network;
 use crate::reduce::{Piece, Sequel};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Coverage, Problem};
-use crate::{Areas, Checked, Cost, Instance, Outline, Rejection, allowance, frame, routes, start_search};
+use crate::trenches::Trenches;
+use crate::{
+    Areas, Checked, Cost, Instance, Outline, Rejection, allowance, frame, rings, routes, start_search,
+};
 use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::mpsc::sync_channel;
@@ -68,6 +71,10 @@ impl<'a> Certificate<'a> {
                     optimum_with_routes(network, &mut records, threads)? + instance.offset(),
                 ));
             }
+            if let Some(map) = instance.rings().filter(|map| map.is_feasible()) {
+                let optimum = optimum_with_rings(map, &mut records, threads)?;
+                return Ok(Proved::Optimum(optimum + instance.offset()));
+            }
             ensure!(!instance.is_feasible(), "the claim: the terminals can be joined");
             return Ok(Proved::Infeasible);
         };
@@ -86,35 +93,18 @@ fn optimum_with_routes(network: &Arc<Network>, records: &mut Records, threads: u
         return Err(rejection!("the claim: the terminals can be joined"));
     };
     let cost = network.cost_of(&edges).map_err(|why| why.at("the claim"))?;
-    let refuted = Arc::new(Mutex::new(Coverage::default()));
-    with_workers(threads, |submit| {
-        while let Some(packed) = records.next_packed()? {
-            let (network, refuted, place) = (network.clone(), refuted.clone(), records.place());
-            submit(Box::new(move || {
-                check_nodes(&network, &packed, cost, &refuted).map_err(|why| why.at(place))
-            }))?;
-        }
-        Ok(())
-    })?;
-    let gap = refuted.lock().unwrap_or_else(PoisonError::into_inner).gap().filter(|_| cost > 0);
-    gap.map_or(Ok(cost), |code| Err(rejection!("no fragment refutes the node [{}]", describe(&code))))
-}
-
-fn check_nodes(network: &Network, packed: &[u8], target: Cost, refuted: &Mutex<Coverage>) -> Checked {
-    let record = frame::decode(packed)?;
-    allowance::spend(packed.len() as u64, &record)?;
-    let Record::Routes(RouteRecord::Nodes { cuts, nodes }) = record else {
-        return Err(rejection!("it is out of order"));
-    };
-    let cuts = cuts.into_iter().map(|cut| routes::pass(network, cut)).collect::<Checked<Vec<_>>>()?;
-    let cuts = Vec::from_iter(&cuts);
-    for node in nodes {
-        let bound = routes::bound(network, &node, &cuts)?;
-        let code = Vec::from_iter(node.code.iter().map(|&(vertex, inside)| Literal { vertex, inside }));
-        ensure!(bound >= target, "node [{}]: its prices show only {bound}", describe(&code));
-        refuted.lock().unwrap_or_else(PoisonError::into_inner).insert(code);
-    }
-    Ok(())
+    let network = network.clone();
+    refute_all(records, threads, cost, move |record| {
+        let Record::Routes(RouteRecord::Nodes { cuts, nodes }) = record else {
+            return Err(rejection!("it is out of order"));
+        };
+        let cuts = cuts.into_iter().map(|cut| routes::pass(&network, cut)).collect::<Checked<Vec<_>>>()?;
+        let cuts = Vec::from_iter(&cuts);
+        nodes
+            .into_iter()
+            .map(|node| routes::bound(&network, &node, &cuts).map(|bound| (node.code, bound)))
+            .collect()
+    })
 }
 
 fn bound_by_pieces(
@@ -168,6 +158,60 @@ fn optimum_of_area(file: &str, packed: &[u8]) -> Checked<Cost> {
         Proved::Optimum(cost) => Ok(cost.saturating_sub(area.offset())),
         Proved::Infeasible => Err(rejection!("it has no plan")),
     }
+}
+
+fn optimum_with_rings(map: &Arc<Trenches>, records: &mut Records, threads: usize) -> Checked<Cost> {
+    let Some(Record::Rings(RingRecord::Plan(edges))) = records.next_decoded()? else {
+        return Err(rejection!("the claim: the terminals can be joined"));
+    };
+    let (cost, map) = (map.cost_of(&edges).map_err(|why| why.at("the claim"))?, map.clone());
+    refute_all(records, threads, cost, move |record| {
+        let Record::Rings(RingRecord::Node { code, shift, prices }) = record else {
+            return Err(rejection!("it is out of order"));
+        };
+        let passed = prices.into_iter().map(|(row, price)| Ok((rings::pass(&map, row)?, price)));
+        let passed = passed.collect::<Checked<Vec<_>>>()?;
+        let bound = rings::bound(
+            &map,
+            &code,
+            shift,
+            &Vec::from_iter(passed.iter().map(|(row, price)| (row, *price))),
+        )?;
+        Ok(vec![(code, bound)])
+    })
+}
+
+/// A node's code, and its bound.
+type Bounded = (Vec<(u32, bool)>, Cost);
+
+/// Returns `target` if the other records, each with its nodes' codes and bounds, show that nothing costs less.
+fn refute_all(
+    records: &mut Records,
+    threads: usize,
+    target: Cost,
+    bounds: impl Fn(Record) -> Checked<Vec<Bounded>> + Send + Sync + 'static,
+) -> Checked<Cost> {
+    let refuted = Arc::new(Mutex::new(Coverage::default()));
+    let shared = refuted.clone();
+    let check = Arc::new(move |packed: Vec<u8>| {
+        let record = frame::decode(&packed)?;
+        allowance::spend(packed.len() as u64, &record)?;
+        for (code, bound) in bounds(record)? {
+            let code = Vec::from_iter(code.into_iter().map(|(vertex, inside)| Literal { vertex, inside }));
+            ensure!(bound >= target, "node [{}]: its prices show only {bound}", describe(&code));
+            shared.lock().unwrap_or_else(PoisonError::into_inner).insert(code);
+        }
+        Ok(())
+    });
+    with_workers(threads, |submit| {
+        while let Some(packed) = records.next_packed()? {
+            let (check, place) = (check.clone(), records.place());
+            submit(Box::new(move || check(packed).map_err(|why: Rejection| why.at(place))))?;
+        }
+        Ok(())
+    })?;
+    let gap = refuted.lock().unwrap_or_else(PoisonError::into_inner).gap().filter(|_| target > 0);
+    gap.map_or(Ok(target), |code| Err(rejection!("no fragment refutes the node [{}]", describe(&code))))
 }
 
 struct Records<'a> {

@@ -4,6 +4,7 @@ use crate::network::{Edge, Limits, Network};
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
 use crate::sites::{Plain, Sites, cost_among};
+use crate::trenches::Trenches;
 use crate::units::Ends;
 use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex};
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,8 @@ pub struct Instance {
     written: Option<(Sites, Cost, Cost)>,
     /// A longest route, which the graph knows nothing of.
     routes: Option<Arc<Network>>,
+    /// Nor does it know of protected sites.
+    rings: Option<Arc<Trenches>>,
     places: i64,
     kept: Kept,
     fingerprint: OnceLock<Fingerprint>,
@@ -71,12 +74,14 @@ pub(crate) struct Listing<'a> {
     limit: Option<usize>,
     pub lengths: Vec<u32>,
     allowances: BTreeMap<Vertex, u32>,
+    pub protected: Vec<Vertex>,
 }
 
 /// A file, counted in so many decimal places.
 pub(crate) struct Counted {
     pub sites: Sites,
     pub routes: Option<Network>,
+    pub rings: Option<Trenches>,
     pub places: i64,
     pub kept: Kept,
 }
@@ -89,10 +94,11 @@ impl Instance {
     /// With every cost rounded down to this many decimals. No tree of the file costs less than the optimum then.
     pub fn parse_rounded(file: &[u8], decimals: Option<u32>) -> Checked<Self> {
         let text = String::from_utf8_lossy(file).to_ascii_lowercase();
-        let Counted { sites, routes, places, kept } =
+        let Counted { sites, routes, rings, places, kept } =
             Listing::of(&text)?.finish(decimals).map_err(|why| why.at("the file"))?;
-        let routes = routes.map(Arc::new);
-        let instance = Self { hash: blake3::hash(file).into(), routes, places, kept, ..Self::default() };
+        let (routes, rings) = (routes.map(Arc::new), rings.map(Arc::new));
+        let instance =
+            Self { hash: blake3::hash(file).into(), routes, rings, places, kept, ..Self::default() };
         if sites.are_plain() {
             let Sites { vertex_count, edges, required, .. } = sites;
             return Ok(Self { vertex_count, edges, terminals: required.into_iter().collect(), ..instance });
@@ -145,6 +151,10 @@ impl Instance {
 
     pub fn routes(&self) -> Option<&Arc<Network>> {
         self.routes.as_ref()
+    }
+
+    pub fn rings(&self) -> Option<&Arc<Trenches>> {
+        self.rings.as_ref()
     }
 
     /// The vertex that the file calls `number`.
@@ -208,6 +218,9 @@ impl Instance {
     }
 
     pub fn is_feasible(&self) -> bool {
+        if let Some(rings) = self.rings() {
+            return rings.is_feasible();
+        }
         let mut sets = Sets::new(self.vertex_count);
         for &([a, b], _) in &self.edges {
             sets.join(a, b, 0);
@@ -258,6 +271,7 @@ impl<'a> Listing<'a> {
                     "a site has two limits"
                 )
             }
+            (Some("protection"), ["p", site]) => self.protected.push(vertex(site)?),
             (Some(_), ["end", ..]) => self.section = None,
             (Some(name), [first, ..]) if IGNORED_SECTIONS.contains(&name) && *first != "section" => {}
             _ => return Err(rejection!("this is not part of a problem that the checker knows")),
@@ -288,9 +302,17 @@ impl<'a> Listing<'a> {
         let places = decimals.map_or(places, |decimals| places.min(decimals.into()));
         let kept = Kept(kept);
         let routes = self.has_routes.then(|| self.routes(places, &kept)).transpose()?;
+        let protected = BTreeSet::from_iter(self.protected.iter().copied());
+        ensure!(protected.is_empty() || routes.is_none(), "it has both protected sites and a longest route");
+        let trenches = self.edges.iter().filter(|_| !protected.is_empty());
+        let trenches = trenches.map(|(ends, cost)| (*ends, in_units(cost, places))).collect();
         let sites = self.into_sites(vertex_count, places)?;
+        let is_site = |site| sites.required.contains(site) || sites.prizes.contains_key(site);
+        ensure!(protected.iter().all(is_site), "a protected vertex is no site");
+        let rings =
+            (!protected.is_empty()).then(|| Trenches::of_file(trenches, &sites, &protected)).transpose()?;
         let routes = routes.map(|(edges, limits)| Network::new(edges, &sites, &limits)).transpose()?;
-        Ok(Counted { sites, routes, places, kept })
+        Ok(Counted { sites, routes, rings, places, kept })
     }
 
     fn routes(&self, places: i64, kept: &Kept) -> Checked<(Vec<Edge>, Limits)> {
@@ -326,7 +348,8 @@ impl<'a> Listing<'a> {
     fn named(&mut self) -> impl Iterator<Item = &mut Vertex> {
         let ends = self.edges.iter_mut().flat_map(|(ends, _)| ends);
         let prized = self.prizes.iter_mut().map(|(site, _)| site);
-        ends.chain(&mut self.terminals).chain(&mut self.roots).chain(prized).chain(&mut self.groups)
+        let sites = self.terminals.iter_mut().chain(&mut self.roots).chain(prized);
+        ends.chain(sites).chain(&mut self.groups).chain(&mut self.protected)
     }
 
     fn keep_named_vertices(&mut self) -> Vec<Vertex> {

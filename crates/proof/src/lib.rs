@@ -27,12 +27,14 @@ mod probing;
 mod receipts;
 pub mod reduce;
 mod rejection;
+pub mod rings;
 pub mod routes;
 pub mod search;
 mod sets;
 mod sites;
 mod stop;
 mod tolls;
+mod trenches;
 mod units;
 
 pub use answer::{Answer, Rounded};

@@ -5,9 +5,10 @@ use crate::network::Network;
 use crate::rejection::{ensure, rejection};
 use crate::sites::Sites;
 use crate::tolls::{self, Tolls};
+use crate::trenches::Trenches;
 use crate::{Checked, Vertex};
 use bigdecimal::{BigDecimal, RoundingMode};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The ends of an edge, in the file's own numbers.
 pub(crate) type Pair = [u32; 2];
@@ -21,8 +22,9 @@ pub(crate) struct Prices {
     /// Of the pairs that were asked for, lower end first: the costs of all their edges.
     costs: BTreeMap<Pair, Vec<BigDecimal>>,
     routes: Option<Network>,
-    /// With those, for each of the costs: the length of its edge, and its place in the file.
+    /// With a rule, for each of the costs: the length of its edge, and its place in the file.
     lengths: BTreeMap<Pair, Vec<(u32, u32)>>,
+    rings: Option<Trenches>,
     /// By the file's numbers.
     prizes: BTreeMap<u32, BigDecimal>,
     tolls: Tolls,
@@ -64,15 +66,25 @@ impl Prices {
             let pair = in_order(ends.map(|end| end + 1));
             if let Some(costs) = costs.get_mut(&pair) {
                 costs.push(exactly(cost)?);
-                if let Some(&length) = listing.lengths.get(edge as usize) {
+                let length = listing.lengths.get(edge as usize).copied();
+                if let Some(length) = length.or(listing.protected.first().map(|_| 0)) {
                     lengths.entry(pair).or_default().push((length, edge));
                 }
             }
         }
         let prizes = listing.prizes.iter().map(|(site, prize)| Ok((site + 1, exactly(prize)?)));
         let prizes = prizes.collect::<Checked<_>>()?;
-        let Counted { sites, routes, kept, .. } = listing.finish(Some(0))?;
-        Ok(Self { tolls: tolls::read(&text, &sites, &kept), sites, kept, costs, routes, lengths, prizes })
+        let Counted { sites, routes, rings, kept, .. } = listing.finish(Some(0))?;
+        Ok(Self {
+            tolls: tolls::read(&text, &sites, &kept),
+            sites,
+            kept,
+            costs,
+            routes,
+            lengths,
+            rings,
+            prizes,
+        })
     }
 
     pub fn is_plain(&self) -> bool {
@@ -90,19 +102,20 @@ impl Prices {
 
     /// These edges as an answer shows them. Of two tolls, an edge carries only the greater.
     pub fn find(&self, edges: &[(Pair, &str)]) -> Checked<Plan<'_>> {
-        let mut plan = BTreeMap::new();
+        let mut plan = Vec::new();
         for &(pair @ [from, to], cost) in edges {
             let tolls = pair.iter().filter_map(|&end| self.tolls.get(&self.kept.vertex(end)?));
             let stated = amount(cost)? + BigDecimal::from(tolls.copied().max().unwrap_or(0));
             let found = self.between(pair).find(|&own| *own == stated);
             let found = found
                 .ok_or_else(|| rejection!("the file has no edge between {from} and {to} that costs {cost}"));
-            ensure!(
-                plan.insert(in_order(pair), found?).is_none(),
-                "the edge between {from} and {to} closes a cycle"
-            );
+            plan.push((in_order(pair), found?));
         }
-        Ok(plan.into_iter().collect())
+        plan.sort_unstable();
+        match plan.windows(2).find(|both| both[0].0 == both[1].0 && self.rings.is_none()) {
+            Some(&[([from, to], _), _]) => Err(rejection!("the edge between {from} and {to} closes a cycle")),
+            _ => Ok(plan),
+        }
     }
 
     /// Between each pair, the dearest of the edges that are cheapest after rounding. A search may have taken any of those.
@@ -126,12 +139,31 @@ impl Prices {
         let ends =
             ends.collect::<Option<Vec<_>>>().ok_or_else(|| rejection!("the file has no such vertex"))?;
         let prize = |site: Vertex| &self.prizes[&self.kept.number(site)];
+        if let Some(map) = &self.rings {
+            map.ensure_plan(&self.places_of(plan)?, &|vertex| self.kept.number(vertex))?;
+            let served = BTreeSet::from_iter(ends.into_iter().flatten());
+            let prized = self.sites.prizes.keys().filter(|site| !served.contains(site));
+            return Ok(prized.map(|&site| prize(site)).collect());
+        }
         Ok(self
             .sites
             .forgone(&ends, &|vertex| self.kept.number(vertex), prize)?
             .into_iter()
             .map(prize)
             .collect())
+    }
+
+    /// In the file, in rising order. A plan with rings may have several parallel edges that cost the same.
+    fn places_of(&self, plan: &Plan) -> Checked<Vec<u32>> {
+        let mut places = BTreeSet::new();
+        for &(pair @ [from, to], cost) in plan {
+            let mut alike = self.between(pair).zip(&self.lengths[&pair]).filter(|(own, _)| *own == cost);
+            ensure!(
+                alike.any(|(_, own)| places.insert(own.1)),
+                "the edge between {from} and {to} is laid twice"
+            );
+        }
+        Ok(places.into_iter().collect())
     }
 
     /// Of parallel edges that cost the same, a plan has the shortest.

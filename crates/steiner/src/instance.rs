@@ -25,6 +25,7 @@ pub struct Instance {
     graph: Arc<Graph>,
     sites: Arc<Sites>,
     routes: Option<Routes>,
+    protected: Vec<Vertex>,
     model: LazyModel,
     numbering: Numbering,
     costs: Costs,
@@ -101,6 +102,7 @@ impl Instance {
             graph,
             sites,
             routes,
+            protected,
             model,
             numbering,
             costs,
@@ -132,6 +134,7 @@ impl Instance {
             graph,
             sites,
             routes,
+            protected,
             model,
             numbering,
             costs,
@@ -242,6 +245,11 @@ impl Instance {
     /// This instance does not keep that rule: see [`crate::Ruled`].
     pub fn routes(&self) -> Option<&Routes> {
         self.routes.as_ref()
+    }
+
+    /// The sites that no single cut may part from the roots, sorted. Nor does it keep this rule.
+    pub fn protected(&self) -> &[Vertex] {
+        &self.protected
     }
 
     /// The sites that a plan with these edges leaves out, with their prizes. All are in the file's own numbers.
@@ -429,7 +437,7 @@ impl Instance {
         let mut members = self.graph.terminals().to_vec();
         let mut degrees = vec![0u32; self.graph.vertex_count()];
         for &ends in plan {
-            if !sets.join(ends) {
+            if !sets.join(ends) && self.protected.is_empty() {
                 let [from, to] = ends.map(|end| self.number_of(end));
                 return Err(WrongAnswer::Cycle { from, to });
             }

@@ -5,12 +5,14 @@
 mod areas;
 pub(crate) mod items;
 mod probing;
+mod rings;
 mod routes;
 mod series;
 
 pub use crate::units::{Ends, PieceId};
 pub use areas::{Division, Subtour};
 pub use probing::{Deduction, Edit, Probe, Probing};
+pub use rings::{RingRecord, RingRow};
 pub use routes::{RouteCut, RouteNode, RouteRecord};
 
 use crate::{Cost, Receipts, Vertex};
@@ -39,6 +41,8 @@ pub enum Record {
     Division(Division),
     /// The whole certificate of the next area.
     Area(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// For a file with protected sites, as `Routes` is.
+    Rings(RingRecord),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

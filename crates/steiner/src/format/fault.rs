@@ -25,6 +25,10 @@ pub enum Fault {
     WrongCount { what: &'static str, declared: u64, found: u64 },
     #[error("the Routes section lists {lengths} lengths, but there are {edges} edges")]
     WrongLengths { edges: usize, lengths: usize },
+    #[error("vertex {0} is protected, but has no T, TP or RootP line")]
+    ProtectsNoSite(u64),
+    #[error("protected sites and a longest route cannot be asked for together")]
+    ProtectionWithRoutes,
     #[error("too many {what}: the limit is {limit}")]
     TooLarge { what: &'static str, limit: u64 },
     #[error("vertex {vertex} is out of range: the vertices are 1 to {vertices}")]

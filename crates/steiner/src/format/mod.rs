@@ -10,6 +10,7 @@ mod model;
 mod numbering;
 mod penalties;
 mod plain_line;
+mod protection;
 mod routes;
 mod sites;
 pub mod start;
@@ -43,6 +44,8 @@ pub struct File {
     pub sites: Arc<Sites>,
     /// The model knows nothing of them.
     pub routes: Option<Routes>,
+    /// Sorted. Nor does it know of these.
+    pub protected: Vec<Vertex>,
     pub model: LazyModel,
     pub numbering: Numbering,
     pub costs: Costs,

@@ -4,6 +4,7 @@ use super::costs::{Costs, Counted, StatedEdge, StatedGraph, StatedPrize};
 use super::decimal::Decimal;
 use super::line::{Line, unexpected};
 use super::plain_line::PlainLine;
+use super::protection::ProtectionSection;
 use super::routes::RoutesSection;
 use super::{Fault, File, MAX_EDGES, MAX_VERTICES, Numbering, ParseError, Rounding};
 use crate::graph::Vertex;
@@ -38,6 +39,7 @@ enum Section {
     Terminals,
     Groups,
     Routes,
+    Protection,
     Coordinates,
     /// Says nothing about the optimum.
     Skipped,
@@ -68,6 +70,7 @@ struct Parser<'a> {
     group_count: Option<u64>,
     groups: Vec<Located<u64>>,
     routes: Option<RoutesSection>,
+    protection: Option<ProtectionSection>,
     coordinates: Vec<Located<(u64, [f64; 2])>>,
 }
 
@@ -194,6 +197,9 @@ impl<'a> Parser<'a> {
             Some(Section::Terminals) => self.read_terminal(keyword, line),
             Some(Section::Groups) => self.read_group(keyword, line),
             Some(Section::Routes) => self.routes.get_or_insert_default().read(self.line, keyword, line),
+            Some(Section::Protection) => {
+                self.protection.get_or_insert_default().read(self.line, keyword, line)
+            }
             Some(Section::Coordinates) => self.read_coordinates(keyword, line),
             Some(Section::Skipped) => Ok(()),
         }
@@ -212,6 +218,10 @@ impl<'a> Parser<'a> {
                 return Err(Fault::Repeated("the Routes section"));
             }
             b"routes" => Section::Routes,
+            b"protection" if self.protection.replace(ProtectionSection::opening_at(self.line)).is_some() => {
+                return Err(Fault::Repeated("the Protection section"));
+            }
+            b"protection" => Section::Protection,
             b"coordinates" => Section::Coordinates,
             b"tree" | b"treedecomposition" | b"drawing" | b"presolve" | b"solutions" => Section::Skipped,
             // A section that we do not know might change the problem.
@@ -371,6 +381,13 @@ impl<'a> Parser<'a> {
         let numbering = Numbering::of(&mut stated);
         let (size, has_root) = ((vertices, stated.edges.len()), !stated.roots.is_empty());
         let routes = self.routes.map(|section| section.finish(size, has_root, &numbering)).transpose()?;
+        let protected = match self.protection {
+            Some(section) if routes.is_some() => {
+                return Err(ParseError { line: section.line, fault: Fault::ProtectionWithRoutes });
+            }
+            Some(section) => section.finish(&stated, &numbering)?,
+            None => Vec::new(),
+        };
         let (Counted { graph, sites, model }, costs) = count(&stated)?;
         let (name, doubts) = (self.name, self.doubts);
         Ok(File {
@@ -378,6 +395,7 @@ impl<'a> Parser<'a> {
             graph,
             sites,
             routes,
+            protected,
             model,
             numbering,
             costs,

@@ -1,0 +1,56 @@
+//! Makes a plan of any guide: it joins the sites by shortest paths, adds ears over the bridges, and drops what is spare.
+
+mod connect;
+mod ears;
+mod paths;
+mod prune;
+
+use crate::Stop;
+use crate::layout::Layout;
+use proof::rings::Trenches;
+
+/// An edge that the guide uses this much is laid unasked.
+const SURE: f64 = 0.6;
+/// Free edges would leave paths to chance.
+const LEAST_PRICE: f64 = 1e-3;
+
+/// `guide` says how much of each edge is wanted, from 0 to 1. `None` if there is no plan, or it is too dear to count.
+/// If it is stopped it still returns a plan.
+pub fn guided(map: &Trenches, guide: &[f64], stop: Stop) -> Option<Layout> {
+    let price = |(&(_, cost), wanted): (&(_, u64), &f64)| {
+        (cost as f64 + LEAST_PRICE) * (1.0 - wanted).max(LEAST_PRICE)
+    };
+    let prices = Vec::from_iter(map.edges().iter().zip(guide).map(price));
+    let is_wanted = |site| {
+        let feeds = map.arcs_from(site).iter().map(|&arc| guide[arc as usize / 2]);
+        map.point(site).absence.is_none_or(|prize| prize > 0 && feeds.sum::<f64>() > 0.5)
+    };
+    let mut has = connect::tree(map, &prices, is_wanted);
+    for edge in (0..has.len()).filter(|&edge| guide[edge] > SURE && !map.is_drop(edge)) {
+        has[edge] = true;
+    }
+    ears::add(map, &mut has, &prices, stop);
+    prune::chords(map, &mut has, &prices, stop);
+    without_dead_ends(map, has)
+}
+
+/// `None` unless the edges keep the rule. Some may lie apart.
+pub fn without_dead_ends(map: &Trenches, mut has: Vec<bool>) -> Option<Layout> {
+    prune::branches(map, &mut has);
+    Layout::new(map, has)
+}
+
+/// With no guide but the sites themselves.
+pub fn first(map: &Trenches, stop: Stop) -> Option<Layout> {
+    let is_prized = |end: &u32| map.point(*end).absence.is_some_and(|prize| prize > 0);
+    let prized = map.edges().iter().map(|(ends, _)| if ends.iter().any(is_prized) { 0.55 } else { 0.0 });
+    let mut guides = vec![vec![0.0; map.edges().len()], prized.collect()];
+    guides.dedup();
+    guides.iter().filter_map(|guide| guided(map, guide, stop)).min_by_key(|layout| layout.cost)
+}
+
+pub fn guide_of(map: &Trenches, edges: &[u32]) -> Vec<f64> {
+    let mut guide = vec![0.0; map.edges().len()];
+    edges.iter().for_each(|&edge| guide[edge as usize] = 1.0);
+    guide
+}

@@ -1,0 +1,152 @@
+//! A file with protected sites, as the engine sees it.
+
+use crate::heuristic;
+use crate::layout::Layout;
+use crate::lp::Program;
+use crate::plan::{self, Plan};
+use crate::presolve::Presolver;
+use crate::tuning::BYTES_PER_EDGE;
+use proof::rings::{Point, Trenches};
+use search::{Context, Cost, Failure, Presolved, Slice, Unrounded};
+use std::sync::{Arc, OnceLock};
+use steiner::Start;
+use steiner::graph::EdgeId;
+
+/// Its costs are those of plans. Its solutions do not depend on any plan.
+#[derive(Clone)]
+pub struct Instance {
+    file: Arc<steiner::Instance>,
+    map: Arc<Trenches>,
+    start: Option<Arc<Start>>,
+    /// Most peers only verify solutions, and never need it.
+    program: Arc<OnceLock<Result<Arc<Program>, Failure>>>,
+}
+
+impl Instance {
+    pub fn new(file: Arc<steiner::Instance>) -> Result<Self, Failure> {
+        let (graph, sites) = (file.graph(), file.sites());
+        let mut points = vec![Point::JUNCTION; graph.vertex_count()];
+        sites.prizes.iter().for_each(|prize| points[prize.site as usize].absence = Some(prize.cost));
+        graph.terminals().iter().for_each(|&site| points[site as usize].absence = None);
+        sites.groups.iter().for_each(|&site| points[site as usize].is_group = true);
+        file.protected().iter().for_each(|&site| points[site as usize].is_protected = true);
+        let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost)).collect();
+        let map = Arc::new(Trenches::new(edges, points, &sites.roots).map_err(|why| Failure(why.0))?);
+        let start = file.start().and_then(|given| mend(&file, &map, given)).map(Arc::new);
+        Ok(Self { file, map, start, program: Arc::default() })
+    }
+
+    /// Only if the checker reads the same map from the file.
+    fn program(&self) -> Result<Arc<Program>, Failure> {
+        let make = || match self.file.checkers_reading().transpose()? {
+            Some(reading) if reading.rings().map(|own| own.place()) != Some(self.map.place()) => {
+                Err(Failure("the checker reads the file otherwise than the solver, which is a bug".into()))
+            }
+            _ => Ok(Arc::new(Program::new(self.map.clone()))),
+        };
+        self.program.get_or_init(make).clone()
+    }
+}
+
+/// Edges that keep the rule stay as they are.
+fn mend(file: &steiner::Instance, map: &Trenches, given: &Start) -> Option<Start> {
+    let guide = || heuristic::guide_of(map, &[&given.given[..], &given.edges].concat());
+    let layout =
+        Layout::of_edges(map, &given.given).or_else(|| heuristic::guided(map, &guide(), &|| false))?;
+    let edges = layout.edges();
+    Some(Start {
+        solution: Some(layout.solution()),
+        cost: file.total(&file.stated_edges(&edges)),
+        missing: given.missing,
+        added: edges.iter().filter(|edge| given.given.binary_search(edge).is_err()).count(),
+        given: given.given.clone(),
+        edges,
+    })
+}
+
+impl steiner::Ruled for Instance {
+    fn file(&self) -> &Arc<steiner::Instance> {
+        &self.file
+    }
+
+    fn edges_of(&self, solution: &[u8]) -> Option<Vec<EdgeId>> {
+        Layout::decode(&self.map, solution).map(|layout| layout.edges())
+    }
+
+    fn start(&self) -> Option<&Start> {
+        self.start.as_deref()
+    }
+
+    fn admits(&self, edges: &[EdgeId]) -> bool {
+        Layout::of_edges(&self.map, edges).is_some()
+    }
+
+    fn bytes_to_start(&self) -> u64 {
+        BYTES_PER_EDGE * self.map.edges().len() as u64
+    }
+}
+
+/// It does no work until it is run.
+struct Waiting {
+    instance: Instance,
+    seed: u64,
+    begun: Option<Presolver>,
+}
+
+impl Waiting {
+    fn begin(&mut self, stop: crate::Stop) -> Result<&mut Presolver, Failure> {
+        let Self { instance, seed, begun } = self;
+        if let Some(presolver) = begun {
+            return Ok(presolver);
+        }
+        let start = instance.start.as_ref().and_then(|start| Layout::of_edges(&instance.map, &start.edges));
+        let first = start.into_iter().chain(heuristic::first(&instance.map, stop)).min_by_key(|own| own.cost);
+        let first = first
+            .ok_or_else(|| Failure("cost overflow: a plan costs 2^60 or more. Use a larger unit".into()))?;
+        Ok(begun.insert(Presolver::new(instance.program()?, first, *seed)))
+    }
+}
+
+impl search::Presolver for Waiting {
+    fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        self.begin(&|| context.interrupted())?.run(threads, context)
+    }
+
+    fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        self.begin(&|| true)?.follow(draft)
+    }
+}
+
+impl search::Instance for Instance {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        Layout::decode(&self.map, solution).map(|layout| layout.cost)
+    }
+
+    fn offset(&self) -> Cost {
+        self.file.tolls().total().saturating_mul(10u64.saturating_pow(self.file.scale().places))
+    }
+
+    fn has_solution(&self) -> bool {
+        self.map.is_feasible()
+    }
+
+    fn unrounded_cost_of(&self, solution: &[u8]) -> Option<Unrounded> {
+        self.file.rounded_to()?;
+        self.file.unrounded(&self.file.stated_edges(&steiner::Ruled::edges_of(self, solution)?))
+    }
+
+    fn presolver(&self, seed: u64) -> Box<dyn search::Presolver> {
+        match self.has_solution() {
+            true => Box::new(Waiting { instance: self.clone(), seed, begun: None }),
+            false => Box::new(Presolved::Infeasible),
+        }
+    }
+
+    fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
+        Ok(Arc::new(Plan::open(self.file.clone(), self.program()?, plan)?))
+    }
+
+    fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
+        plan::preamble(&self.file, None)
+    }
+}

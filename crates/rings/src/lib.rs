@@ -1,0 +1,27 @@
+//! Survivable network design: a Steiner network in which protected sites have two edge-disjoint routes to the roots.
+//!
+//! Start at [`Instance`]. Its presolve raises the root's bound with a cut LP, and improves the plan window by window.
+//! Branch and cut does the rest. The integer program is the checker's own (`proof::rings`), so every row is valid.
+
+mod blueprint;
+mod branch;
+mod heuristic;
+mod instance;
+mod layout;
+mod lp;
+mod node;
+mod plan;
+mod presolve;
+mod root;
+mod tuning;
+mod window;
+
+pub use instance::Instance;
+
+/// Long loops ask it, and then end with whatever they have.
+type Stop<'a> = &'a dyn Fn() -> bool;
+
+#[test]
+fn imports_go_one_way() {
+    layering::assert_no_circles(env!("CARGO_MANIFEST_DIR"));
+}

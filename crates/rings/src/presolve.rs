@@ -1,0 +1,152 @@
+//! Runs the root on threads of its own, while the engine's thread passes its findings on.
+
+use crate::layout::Layout;
+use crate::lp::{Lp, Program};
+use crate::root::{Root, Shared};
+use crate::{Stop, blueprint};
+use search::{Context, Failure, Presolved, Slice, WORKER_STACK_BYTES};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, Instant};
+
+const POLL: Duration = Duration::from_millis(3);
+/// A draft is as large as the LP, so each waits for as long as all before it, within these limits.
+const DRAFTS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(20)];
+/// More do not speed its steps up.
+const MOST_LP_THREADS: usize = 12;
+
+pub struct Presolver {
+    program: Arc<Program>,
+    root: Root,
+    shared: Shared,
+    /// In all, and when the next draft is due.
+    spent: Duration,
+    due: Duration,
+}
+
+impl Presolver {
+    pub fn new(program: Arc<Program>, first: Layout, seed: u64) -> Self {
+        let root = Root::new(&program, Lp::new(&program, first.cost), 0);
+        Self {
+            shared: Shared::new(&program, first, seed),
+            program,
+            root,
+            spent: Duration::ZERO,
+            due: DRAFTS[0],
+        }
+    }
+
+    /// Returns whether the root has ended.
+    fn work(&mut self, threads: usize, context: &mut dyn Context) -> Result<bool, Failure> {
+        let Self { program, root, shared, .. } = self;
+        let (program, shared, started) = (&**program, &*shared, Instant::now());
+        let lp_threads = threads.div_ceil(2).min(MOST_LP_THREADS);
+        let pool =
+            rayon::ThreadPoolBuilder::new().num_threads(lp_threads).stack_size(WORKER_STACK_BYTES).build();
+        let pool = pool.map_err(Failure::of_thread)?;
+        let (is_due, is_stopped, (done, ending)) =
+            (AtomicBool::new(false), AtomicBool::new(false), channel());
+        let stop = || is_stopped.load(Relaxed);
+        let windows = || {
+            while !stop() {
+                if shared.improve(program, &stop).is_none() {
+                    std::thread::sleep(POLL);
+                }
+            }
+        };
+        std::thread::scope(|scope| {
+            // Those that the machine refuses are done without.
+            let spawn = |_| {
+                std::thread::Builder::new().stack_size(WORKER_STACK_BYTES).spawn_scoped(scope, windows).ok()
+            };
+            let helpers = Vec::from_iter((lp_threads..threads).map_while(spawn));
+            pool.in_place_scope(|scope| {
+                let (is_alone, is_due) = (helpers.is_empty(), &is_due);
+                scope.spawn(move |_| _ = done.send(advance(program, root, shared, is_alone, is_due, &stop)));
+                loop {
+                    is_due.store(self.spent + started.elapsed() > self.due, Relaxed);
+                    let has_more_threads = *context.threads().start() > threads;
+                    is_stopped.fetch_or(
+                        context.interrupted() || context.wants_pause() || has_more_threads,
+                        Relaxed,
+                    );
+                    let news = ending.recv_timeout(POLL);
+                    exchange(program, shared, context);
+                    if news != Err(RecvTimeoutError::Timeout) {
+                        is_stopped.store(true, Relaxed);
+                        self.spent += started.elapsed();
+                        return Ok(news == Ok(true));
+                    }
+                }
+            })
+        })
+    }
+}
+
+/// Returns whether the root has ended. If it `is_alone`, windows get as much work as the LP.
+fn advance(
+    program: &Program,
+    root: &mut Root,
+    shared: &Shared,
+    is_alone: bool,
+    is_due: &AtomicBool,
+    stop: Stop,
+) -> bool {
+    let mut owed = 0u64;
+    while !stop() && !is_due.load(Relaxed) {
+        let best = shared.lock().best.cost;
+        let has_stalled = root.has_stalled(best);
+        if shared.is_proved() || has_stalled && shared.is_exhausted() {
+            return true;
+        } else if has_stalled || is_alone && owed > 0 && !shared.is_exhausted() {
+            owed = shared.improve(program, stop).map_or(0, |work| owed.saturating_sub(work));
+        } else {
+            owed += root.round(program, shared, stop);
+        }
+    }
+    false
+}
+
+fn exchange(program: &Program, shared: &Shared, context: &mut dyn Context) {
+    let (best, bound) = {
+        let findings = shared.lock();
+        (findings.best.clone(), findings.bound)
+    };
+    match context.best() {
+        Some(held) if held.cost == best.cost => {}
+        Some(held) if held.cost < best.cost => {
+            Layout::decode(&program.map, &held.bytes).into_iter().for_each(|layout| shared.offer(layout))
+        }
+        _ => context.offer(best.solution()),
+    }
+    context.raise_bound(bound);
+}
+
+impl search::Presolver for Presolver {
+    fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        exchange(&self.program, &self.shared, context);
+        let has_ended = self.work(threads.max(*context.threads().start()), context)?;
+        exchange(&self.program, &self.shared, context);
+        let is_done = has_ended || context.interrupted() && !context.wants_pause();
+        if !is_done && self.spent < self.due {
+            return Ok(Slice::Paused);
+        }
+        self.due = self.spent + self.spent.clamp(DRAFTS[0], DRAFTS[1]);
+        // A draft's bytes are never those of a plan.
+        let rounds = if has_ended { u32::MAX } else { self.root.rounds };
+        let bytes = blueprint::encode(&self.shared.lock().best, &self.root.peak.1, rounds)?;
+        Ok(if is_done { Slice::Done(Presolved::Plan(bytes)) } else { Slice::Draft(bytes) })
+    }
+
+    fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        let (best, lp, rounds) = blueprint::decode(&self.program, draft)?;
+        self.shared.offer(best);
+        let other = Root::new(&self.program, lp, rounds.min(u32::from(u16::MAX)));
+        if other.peak.0 > self.root.peak.0 {
+            self.shared.lock().bound = other.peak.0;
+            self.root = other;
+        }
+        Ok(())
+    }
+}
