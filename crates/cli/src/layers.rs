@@ -6,7 +6,6 @@ use api::{Answer, Status};
 use maps::Budget;
 use maps::gis::{Dataset, Format, Source};
 use maps::plan::{Drawing, Figures};
-use peer::loader::Loaded;
 use rayon::prelude::*;
 use serde_json::value::RawValue;
 use std::path::{Path, PathBuf};
@@ -154,7 +153,7 @@ impl Opened {
 
 /// Whether it names no other instance, and its tree, or that there is none, is true of this one.
 pub fn fits(answer: &Answer, input: &Input) -> bool {
-    let Loaded::Steiner(instance) = &input.loaded else { return false };
+    let Some(instance) = input.loaded.file() else { return false };
     let edge = |(from, to, cost): &api::Edge| Some((*from, *to, Amount::parse(cost.as_str())?));
     let edges =
         answer.edges.as_ref().and_then(|edges| edges.par_iter().map(edge).collect::<Option<Vec<_>>>());

@@ -130,14 +130,14 @@ impl PlanFiles {
 
     /// It is called before any waiting, so that a plan that cannot be written is refused at once.
     pub fn atlas(&self, file: &[u8], loaded: &Loaded, as_json: bool) -> Result<Option<Atlas>> {
-        let has_prizes = matches!(loaded, Loaded::Steiner(instance) if !instance.sites().prizes.is_empty());
+        let has_prizes = loaded.file().is_some_and(|instance| !instance.sites().prizes.is_empty());
         let (detail, is_asked) = (self.detail()?, self.has_detail());
         let shows_bill = !as_json && (has_prizes || is_asked || maps::is_of_roads(file));
         if !self.are_wanted() && !shows_bill {
             self.warn_of_idle_detail();
             return Ok(None);
         }
-        if let Loaded::Steiner(instance) = loaded {
+        if let Some(instance) = loaded.file() {
             detail.check(instance)?;
         }
         let atlas = loaded.atlas(file)?.in_detail(detail);

@@ -3,7 +3,7 @@
 /// From the bottom up. A module may use itself and those before it.
 const LAYERS: &[&str] = &[
     "error", "hashing", "parallel", "budget", "earth", "amounts", "read", "join", "price", "roads", "model",
-    "towns", "plan", "import", "variant", "curve", "generate",
+    "limits", "towns", "plan", "import", "variant", "curve", "generate",
 ];
 
 #[test]

@@ -1,7 +1,7 @@
 //! From a planner's files to an instance, and from an answer back to a plan that can be built.
 //!
 //! It is a pipeline, and each stage uses only those before it. Files are `read`, lines are `join`ed, and a metre gets its `price`.
-//! Sites tap the `roads`, all of that becomes the solver's `model`, and an answer becomes a `plan`. `import`, `variant`, `curve` and
+//! Sites tap the `roads`, all of that becomes the solver's `model`, `limits` put rules on it, and an answer becomes a `plan`. `import`, `variant`, `curve` and
 //! `generate` drive those stages.
 //!
 //! An imported instance is a SteinLib file. What the solver has no use for, such as names, rides in
@@ -18,6 +18,7 @@ mod import;
 mod join;
 #[cfg(test)]
 mod layering;
+mod limits;
 mod model;
 mod parallel;
 pub mod plan;
@@ -31,6 +32,7 @@ pub use budget::Budget;
 pub use error::ImportError;
 pub use import::{Import, Imported, Refusal, Unwritten};
 pub use model::legend::is_of_roads;
+pub use model::limit::TooFar;
 pub use model::notes::{brief_notes, may_lack_notes, notes};
 pub use model::order::ensure_legend_fits;
 pub use parallel::drop_aside;

@@ -29,7 +29,7 @@ export function look({ kind, change, status, serve, served, source }) {
   if (kind === "cable") return change ?? status ?? "new";
   if (change && change !== "kept") return change;
   if (source === true) return "exchange";
-  if (kind === "town") return !serve ? "junction" : status === "does_not_pay" ? "unserved" : "served";
+  if (kind === "town") return !serve ? "junction" : status in SITE_STATUSES ? "unserved" : "served";
   return served ? "served" : "unserved";
 }
 
@@ -38,6 +38,9 @@ function asTexts(properties) {
   const asText = ([name, value]) => [name, value && typeof value === "object" ? JSON.stringify(value) : value];
   return Object.fromEntries(Object.entries(properties).map(asText));
 }
+
+/** An optional site that is too far is unserved, whatever it would pay. */
+const statusOf = ({ status, too_far }) => (too_far && status === "does_not_pay" ? "not served" : SITE_STATUSES[status]);
 
 export const costPerPremise = ({ cost_share, premises, source }) =>
   cost_share != null && premises > 0 && source !== true ? cost_share / premises : null;
@@ -48,7 +51,7 @@ export function describe(properties) {
   if (!facts.kind) return `${facts.feature}: ${facts.detail}`;
   if (facts.kind !== "cable") {
     const revenue = facts.revenue != null && `revenue ${amount(facts.revenue)}`;
-    return join(facts.name, facts.site && facts.site !== facts.name && `id ${facts.site}`, facts.source === true && "exchange", facts.change, SITE_STATUSES[facts.status], revenue);
+    return join(facts.name, facts.site && facts.site !== facts.name && `id ${facts.site}`, facts.source === true && "exchange", facts.change, statusOf(facts), facts.too_far && "too far", revenue);
   }
   const where = facts.class ? join(facts.name, facts.class, facts.crosses && `across a ${facts.crosses}`) : `${facts.from_name} to ${facts.to_name}`;
   const length = facts.metres != null ? `${number(facts.metres)} m` : facts.km != null && `${facts.km} km`;
@@ -70,6 +73,7 @@ export function figures(properties) {
       row("Rate a metre", facts.rate, amount),
       row("Cost", facts.cost, amount),
       row("Premises beyond", facts.premises_beyond, number),
+      row("Dark if it is cut", facts.premises_dark, number),
       row("Runs from", facts.class && facts.from != null ? `${facts.from} to ${facts.to}` : null),
       row("Crosses", facts.crosses),
     ];
@@ -79,7 +83,7 @@ export function figures(properties) {
   const id = facts.kind === "site" ? facts.site : facts.town;
   const rows = [
     row("Id", !!facts.name && facts.name !== id && id),
-    row("Status", facts.source === true ? "exchange" : (SITE_STATUSES[facts.status] ?? facts.status)),
+    row("Status", facts.source === true ? "exchange" : (statusOf(facts) ?? facts.status)),
     row("Served before", facts.was_served, () => "yes"),
     row("Premises", facts.premises, number),
     row("Cost per premise", costPerPremise(facts), roughly),
@@ -87,6 +91,9 @@ export function figures(properties) {
     row("Of that, to connect", facts.connection_cost, amount),
     row("Revenue", facts.revenue, amount),
     row("Route", facts.route_metres, metres),
+    row("Too far", facts.too_far, () => "yes"),
+    row("Protected", facts.protect, () => (facts.exposed ? "up to the only way in" : "yes")),
+    row("Second route", facts.second_route_metres, metres),
   ];
   return { title: facts.name || id, rows: [...rows, ...shared].flat() };
 }

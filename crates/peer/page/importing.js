@@ -8,7 +8,7 @@ import { forPage } from "./wording.js";
 const ROAD_FILES = ["roads", "sites", "exchanges", "tariffs", "barriers"];
 /** These take several files. */
 const IN_PARTS = ["roads", "sites", "exchanges"];
-const COLUMNS = "id name premises revenue lat lon x y serve required source from to cost price status class shape".split(" ");
+const COLUMNS = "id name premises revenue lat lon x y serve required protect source from to cost price status class shape".split(" ");
 const ROAD_NUMBERS = ["reach", "drops", "longest_drop", "snap"];
 const COMPANIONS = ["dbf", "shx", "prj", "cpg"];
 /** Parts of a Shapefile that hold nothing new. */
@@ -74,8 +74,10 @@ function putQuestions(error) {
 }
 
 async function imported(fields, name, layers, options, signal) {
-  const shared = ["crs", "attribution", "decimal_mark"].map((key) => [key, fields[key].value || undefined]);
+  const shared = ["crs", "attribution", "decimal_mark", "too_far"].map((key) => [key, fields[key].value || undefined]);
   const request = { name, ...Object.fromEntries(shared), ...options };
+  if (fields.max_route.value) request.max_route = +fields.max_route.value;
+  if (fields.protect.checked) request.protect = "all";
   for (const each of [...layers, "avoid"]) request[each] = await layer(fields, each);
   const existing = existingRows().map(inputs).map(([{ files }, { value }]) => datasets(files, value));
   request.existing = (await Promise.all(existing)).flat();
@@ -97,7 +99,7 @@ const NEEDS = [
   [["towns"], "proposed routes between towns", ["price_per_km", "junctions"]],
   [["avoid"], "areas to avoid", ["avoid_layer"]],
   ...["tariffs", "barriers", "towns", "routes"].map((file) => [[file], `a file of ${file}`, [`${file}_layer`]]),
-  [["roads", "towns"], "roads or towns", ["crs", "attribution", "decimal_mark", "built"]],
+  [["roads", "towns"], "roads or towns", ["max_route", "too_far", "protect", "crs", "attribution", "decimal_mark", "built"]],
 ];
 
 function refuseIdleFields(fields) {

@@ -70,6 +70,8 @@ function changeOfForm() {
   if (site && !terms && !text("place")) throw new Error("Say what changes for the site.");
   return {
     reach: number("reach"),
+    max_route: number("max_route"),
+    too_far: text("too_far") || undefined,
     revenue_factor: number("revenue_factor"),
     tariff: text("tariff") ? [`${text("tariff")}=${text("price")}`] : [],
     site: site ? [site + terms] : [],

@@ -11,6 +11,7 @@ const PHRASES = [
   [/--column x=(\S+)/g, "“$1” for “x” under “Names of columns”"],
   [/as FILE:(SHEET|LAYER|MEMBER|NAME|FOLDER or FILE:ONE,OTHER)/g, "under “Layers and sheets” or beside its file"],
   [/--(built|crs) (HEADING=VALUE|FILE=VALUE|FILE=SYSTEM)/g, "$2 under --$1"],
+  [/give --too-far serve( or --too-far leave)?/g, "choose what is to be done under --too-far"],
   [/a larger --memory/g, "more memory"],
   [/--memory/g, "the operator"],
   [/(a new one is|give it as) ID@LAT,LON/g, "give its latitude and longitude under “Its place”"],

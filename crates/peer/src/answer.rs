@@ -73,11 +73,11 @@ pub(crate) fn with_trees(mut answer: Answer, trees: &Trees, loaded: &Loaded) -> 
     if fall_back_on_start(&mut answer) {
         answer.edges = loaded.edges_of_start();
     }
-    if let Loaded::Steiner(instance) = loaded {
+    if let Some(instance) = loaded.file() {
         answer.notes = instance.notes().to_vec();
         // Trees that tie after rounding differ in the file's numbers, and a certificate may be about any of them.
         let best = trees.best.as_ref().filter(|_| answer.status == api::Status::OptimalRounded);
-        let best = best.and_then(|best| instance.edges_of(&best.bytes)).map(|edges| ends(&edges));
+        let best = best.and_then(|best| loaded.stated_edges(best)).map(|edges| ends(&edges));
         if let Some(rounded) = &mut answer.rounded {
             rounded.tree = best.filter(|best| Some(best) != answer.edges.as_deref().map(ends).as_ref());
         }

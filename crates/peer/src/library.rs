@@ -30,7 +30,18 @@ struct Parsed {
     bytes: u64,
     since: Instant,
     instance: Weak<steiner::Instance>,
-    kept: Option<Arc<steiner::Instance>>,
+    /// If the file has a rule.
+    ruled: Option<Weak<dyn steiner::Ruled>>,
+    kept: Option<Loaded>,
+}
+
+impl Parsed {
+    fn upgrade(&self) -> Option<Loaded> {
+        match &self.ruled {
+            Some(ruled) => ruled.upgrade().map(Loaded::Ruled),
+            None => self.instance.upgrade().map(Loaded::Steiner),
+        }
+    }
 }
 
 /// The most memory that unpacking and parsing the file takes. Finding that out takes next to none.
@@ -90,21 +101,22 @@ impl Library {
         let again = Box::new(move || Upload::unpack(&copy).map_err(|error| Failure(error.message)));
         let loaded = Loaded::parse_without_copy(&text, key.1, Some(again))
             .map_err(|failure| ErrorKind::BadInput.because(failure))?;
-        if let Loaded::Steiner(instance) = &loaded {
+        if let Some(instance) = loaded.file() {
             self.add(Parsed {
                 key,
                 bytes,
                 since: Instant::now(),
                 instance: Arc::downgrade(instance),
-                kept: Some(instance.clone()),
+                ruled: if let Loaded::Ruled(ruled) = &loaded { Some(Arc::downgrade(ruled)) } else { None },
+                kept: Some(loaded.clone()),
             });
         }
         Ok((loaded, look(&text)))
     }
 
     fn find(&self, key: (Digest, Settings)) -> Option<Loaded> {
-        let known = |parsed: &Parsed| (parsed.key == key).then(|| parsed.instance.upgrade())?;
-        lock(&self.parsed).iter().find_map(known).map(Loaded::Steiner)
+        let known = |parsed: &Parsed| (parsed.key == key).then(|| parsed.upgrade())?;
+        lock(&self.parsed).iter().find_map(known)
     }
 
     /// The file as text.
@@ -133,7 +145,9 @@ impl Library {
     pub fn let_go(&self) -> u64 {
         let take = |parsed: &mut Parsed| Some((parsed.kept.take()?, parsed.bytes));
         let kept = Vec::from_iter(lock(&self.parsed).iter_mut().filter_map(take));
-        kept.into_iter().filter_map(|(instance, bytes)| Arc::into_inner(instance).map(|_| bytes)).sum()
+        kept.into_iter()
+            .filter_map(|(loaded, bytes)| Arc::into_inner(loaded.into_file()?).map(|_| bytes))
+            .sum()
     }
 
     fn add(&self, newest: Parsed) {

@@ -6,12 +6,14 @@ use search::tasks::{Output, Task};
 use search::{Cost, Failure, Instance, Solution};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use steiner::Settings;
 use steiner::format::{Amount, Scale};
+use steiner::{Ruled, Settings, StatedEdge};
 
 #[derive(Clone)]
 pub enum Loaded {
     Steiner(Arc<steiner::Instance>),
+    /// With a longest route, or with protected sites.
+    Ruled(Arc<dyn Ruled>),
     Synthetic(Synthetic),
 }
 
@@ -46,10 +48,30 @@ impl Loaded {
         }
         let instance = steiner::Instance::parse_without_copy(file, settings, again)
             .map_err(|error| Failure(error.to_string()))?;
-        if instance.routes().is_some() {
-            return Err(Failure("a longest route cannot be solved yet".into()));
+        let instance = Arc::new(instance.with_notes(maps::notes(file)));
+        Ok(match (instance.routes(), instance.protected()) {
+            (None, []) => Self::Steiner(instance),
+            // A rule's search closes no node without the checker.
+            _ if settings.assurance == steiner::Assurance::Plain => {
+                drop(instance);
+                return Self::parse_accepted(file, settings.with_assurance(steiner::Assurance::Verify));
+            }
+            (Some(_), _) => Self::Ruled(Arc::new(rules::Instance::new(instance)?)),
+            (None, _) => Self::Ruled(Arc::new(rings::Instance::new(instance)?)),
+        })
+    }
+
+    /// Its numbers and its map. As a problem it may lack the file's rule. `None` for a synthetic tree.
+    pub fn file(&self) -> Option<&Arc<steiner::Instance>> {
+        match self {
+            Self::Steiner(instance) => Some(instance),
+            Self::Ruled(ruled) => Some(ruled.file()),
+            Self::Synthetic(_) => None,
         }
-        Ok(Self::Steiner(Arc::new(instance.with_notes(maps::notes(file)))))
+    }
+
+    pub fn into_file(self) -> Option<Arc<steiner::Instance>> {
+        self.file().cloned()
     }
 
     /// See [`steiner::Instance::read`].
@@ -63,39 +85,41 @@ impl Loaded {
     }
 
     pub fn ensure_whole(&self) -> Result<(), Failure> {
-        let Self::Steiner(instance) = self else { return Ok(()) };
+        let Some(instance) = self.file() else { return Ok(()) };
         instance.ensure_whole().map_err(|error| Failure(error.to_string()))
     }
 
     pub fn instance(&self) -> Arc<dyn Instance> {
         match self {
             Self::Steiner(instance) => Arc::new(areas::Divisible::new(instance.clone())),
+            Self::Ruled(ruled) => ruled.clone(),
             Self::Synthetic(tree) => Arc::new(*tree),
         }
     }
 
     /// What will stand behind the answer. A synthetic tree has no steps to check.
     pub fn assurance(&self, wanted: Assurance) -> Assurance {
-        if matches!(self, Self::Synthetic(_)) { Assurance::Plain } else { wanted }
+        match (self, wanted) {
+            (Self::Synthetic(_), _) => Assurance::Plain,
+            (Self::Ruled(_), Assurance::Plain) => Assurance::Verify,
+            _ => wanted,
+        }
     }
 
     pub fn name(&self) -> Option<&str> {
-        match self {
-            Self::Steiner(instance) => instance.name(),
-            Self::Synthetic(_) => Some("synthetic"),
-        }
+        self.file().map_or(Some("synthetic"), |instance| instance.name())
     }
 
     /// It is not among a job's settings: they go into its id, which must be the same in every release.
     pub fn hash(&self) -> Option<String> {
-        let Self::Steiner(instance) = self else { return None };
-        Some(instance.hash().into())
+        Some(self.file()?.hash().into())
     }
 
     /// The memory that a worker takes before it can first be stopped.
     pub fn bytes_to_start(&self) -> u64 {
         match self {
             Self::Steiner(instance) => instance.bytes_to_start(),
+            Self::Ruled(ruled) => ruled.file().bytes_to_start() + ruled.bytes_to_start(),
             Self::Synthetic(_) => 0,
         }
     }
@@ -103,32 +127,29 @@ impl Loaded {
     pub fn units(&self) -> Units {
         match self {
             Self::Steiner(instance) => Units { places: instance.scale().places, offset: instance.offset() },
+            Self::Ruled(ruled) => Units { places: ruled.file().scale().places, offset: ruled.offset() },
             Self::Synthetic(_) => Units::default(),
         }
     }
 
     /// How many decimals were kept, if any cost had more.
     pub fn rounded_to(&self) -> Option<u32> {
-        match self {
-            Self::Steiner(instance) => instance.rounded_to(),
-            Self::Synthetic(_) => None,
-        }
+        self.file()?.rounded_to()
     }
 
     /// `file` is what this was parsed from.
     pub fn atlas(&self, file: &[u8]) -> Result<maps::Atlas, Failure> {
-        match self {
-            Self::Steiner(instance) => {
-                maps::ensure_legend_fits(file, instance).map_err(|fault| Failure(fault.to_string()))?;
-                Ok(maps::Atlas::new(file, instance.clone()))
-            }
-            Self::Synthetic(_) => Err(Failure("a synthetic tree has no map".into())),
-        }
+        let instance = self.file().ok_or_else(|| Failure("a synthetic tree has no map".into()))?;
+        maps::ensure_legend_fits(file, instance).map_err(|fault| Failure(fault.to_string()))?;
+        Ok(maps::Atlas::new(file, instance.clone()))
+    }
+
+    fn mended_start(&self) -> Option<&steiner::Start> {
+        if let Self::Ruled(ruled) = self { ruled.start() } else { self.file()?.start() }
     }
 
     pub fn start(&self) -> Option<Start> {
-        let Self::Steiner(instance) = self else { return None };
-        let start = instance.start()?;
+        let (instance, start) = self.file().zip(self.mended_start())?;
         Some(Start {
             cost: json_number(start.cost.clone().less(instance.tolls().total())),
             missing_edges: start.missing,
@@ -137,20 +158,27 @@ impl Loaded {
     }
 
     pub fn solution_of_start(&self) -> Option<Solution> {
-        let Self::Steiner(instance) = self else { return None };
-        instance.start()?.solution.clone()
+        self.mended_start()?.solution.clone()
     }
 
     pub fn edges_of_start(&self) -> Option<Vec<api::Edge>> {
-        let Self::Steiner(instance) = self else { return None };
-        Some(shown_edges(instance, instance.stated_edges_of_start()?))
+        let (instance, start) = self.file().zip(self.mended_start())?;
+        Some(shown_edges(instance, instance.stated_edges(&start.edges)))
+    }
+
+    /// `None` unless the solution is valid, and costs what it says.
+    pub fn stated_edges(&self, solution: &Solution) -> Option<Vec<StatedEdge>> {
+        let Self::Ruled(ruled) = self else { return self.file()?.stated_edges_if_valid(solution) };
+        let edges =
+            (ruled.cost_of(&solution.bytes)? == solution.cost).then(|| ruled.edges_of(&solution.bytes))??;
+        Some(ruled.file().stated_edges(&edges))
     }
 
     /// A fleet tells which of two trees is cheaper by a number of fixed length.
     pub fn check_for_fleet(&self) -> Result<(), Failure> {
         let most = steiner::Instance::MOST_DROPPED_DECIMALS;
-        match self {
-            Self::Steiner(instance) if instance.dropped_decimals() > most => Err(Failure(format!(
+        match self.file() {
+            Some(instance) if instance.dropped_decimals() > most => Err(Failure(format!(
                 "a fleet cannot round away more than {most} decimals: shorten the file's finest costs, or use `solve`"
             ))),
             _ => Ok(()),
@@ -160,11 +188,11 @@ impl Loaded {
     /// Gives an answer its tree, in the file's own numbers. After rounding, that decides its cost, its gap and
     /// whether it is optimal (rule 12). `None` unless the solution is valid, and costs what it says.
     pub fn with_tree(&self, mut answer: Answer, solution: &Solution) -> Option<Answer> {
-        let Self::Steiner(instance) = self else {
+        let Some(instance) = self.file() else {
             let is_valid = self.instance().cost_of(&solution.bytes) == Some(solution.cost);
             return is_valid.then(|| Answer { edges: Some(Vec::new()), ..answer });
         };
-        let edges = instance.stated_edges_if_valid(solution)?;
+        let edges = self.stated_edges(solution)?;
         if let Some(decimals) = instance.rounded_to() {
             let cost = shown_cost(instance, &edges);
             let bound = Amount::parse(answer.lower_bound.as_ref()?.as_str())?;
@@ -314,6 +342,7 @@ impl JobSettings {
         let (assurance, units) = (loaded.assurance(self.assurance), loaded.units());
         let is_new_kind = match loaded {
             Loaded::Steiner(instance) => instance.is_new_kind(),
+            Loaded::Ruled(_) => true,
             Loaded::Synthetic(tree) => tree.tiles > 0,
         };
         Self {
@@ -334,15 +363,15 @@ impl JobSettings {
         mut loaded: Loaded,
         read: impl Fn(&Self) -> Result<Option<Loaded>, E>,
     ) -> Result<Loaded, E> {
-        let Loaded::Steiner(instance) = &loaded else { return Ok(loaded) };
+        let Some(instance) = loaded.file() else { return Ok(loaded) };
         let (mut untried, is_auto) = (instance.decimals_for_prizes(), self.round.as_deref() == Some("auto"));
         let mut most = untried.end;
         while let Some(decimals) = untried.next_back() {
             let finer = Self { round: Some(decimals.to_string()), ..self.clone() };
             let Some(fitting) = read(&finer)? else { continue };
             (*self, loaded) = (finer, fitting);
-            untried = match &loaded {
-                Loaded::Steiner(file) if is_auto && decimals + 1 == most => file.decimals_for_penalties(),
+            untried = match loaded.file() {
+                Some(file) if is_auto && decimals + 1 == most => file.decimals_for_penalties(),
                 _ => break,
             };
             most = untried.end;

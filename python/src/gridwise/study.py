@@ -104,6 +104,8 @@ class Study:
         reach: float | None = None,
         sites: Mapping[Any, Any] | None = None,
         revenue_factor: float | None = None,
+        max_route: float | None = None,
+        too_far: str | None = None,
     ) -> Plan:
         """Solves the first plan's instance with a change, as `gridwise what-if` makes it.
 
@@ -120,6 +122,7 @@ class Study:
         flags += [f"--site={self._site(site)}={self._as_written(_terms(terms))}" for site, terms in (sites or {}).items()]
         flags += [f"--reach={reach}"] * (reach is not None)
         flags += [f"--revenue-factor={revenue_factor}"] * (revenue_factor is not None)
+        flags += [f"--max-route={max_route}"] * (max_route is not None) + [f"--too-far={too_far}"] * (too_far is not None)
         name, first = self._new_name(name or f"variant {len(self.plans)}"), self.plan.name
         files: list[str | Path] = [self._path(first, "stp"), "--start", self._path(first, "json"), "-o", self._path(name, "stp")]
         [said] = self._ask("what-if", *files, *flags)

@@ -73,8 +73,8 @@ pub fn run(args: Args) -> Result<Exit> {
     peer::Allocator::use_huge_pages();
     // The solver's reader only names what is wrong with a file. All numbers are the checker's.
     let (bytes, name) = (Input::text(&args.file)?, Input::name_of(&args.file));
-    let hash = || match Loaded::parse(&bytes, input::any_rounding())? {
-        Loaded::Steiner(instance) => Ok(instance.hash().to_owned()),
+    let hash = || match Loaded::parse(&bytes, input::any_rounding())?.hash() {
+        Some(hash) => Ok(hash),
         _ => bail!("a synthetic tree has no edges to check"),
     };
     let check = || {

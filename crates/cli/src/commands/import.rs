@@ -64,6 +64,19 @@ pub struct Args {
     #[arg(long)]
     json: bool,
 
+    /// The most cable between any site and its exchange, its drop included. It needs an exchange
+    #[arg(long, value_name = "METRES")]
+    max_route: Option<f64>,
+
+    /// For a site that must be served, and whose shortest route is over that. `serve` allows it 1.1 times that route, and
+    /// `leave` leaves it out. Without this, it fails the import
+    #[arg(long, value_name = "serve|leave", requires = "max_route")]
+    too_far: Option<maps::TooFar>,
+
+    /// Give every site two routes that share no trench, and not only those whose `protect` is 1
+    #[arg(long, value_parser = ["all"], value_name = "all")]
+    protect: Option<String>,
+
     #[command(flatten)]
     roads: Roads,
 
@@ -230,6 +243,9 @@ impl Args {
                 as_of: self.as_of,
             },
             existing: existing.iter().map(Opened::dataset).collect(),
+            max_route: self.max_route,
+            too_far: self.too_far,
+            protects_all: self.protect.is_some(),
             avoid: dataset(&open(&self.avoid)?),
             roads: all(&self.roads.roads)?.iter().map(Opened::dataset).collect(),
             sites: all(&self.roads.sites)?.iter().map(Opened::dataset).collect(),

@@ -11,7 +11,6 @@ use api::{Answer, Status};
 use maps::plan::{Comparison, Drawing};
 use maps::variant::{Change, Variant};
 use maps::{Atlas, Budget};
-use peer::loader::Loaded;
 use std::path::{Path, PathBuf};
 
 /// Write an instance with one thing changed, and find what that costs
@@ -69,6 +68,14 @@ struct ChangeFlags {
     /// Multiply every revenue
     #[arg(long, value_name = "FACTOR")]
     revenue_factor: Option<f64>,
+
+    /// The most cable between any site and its exchange. With 0, there is no limit
+    #[arg(long, value_name = "METRES")]
+    max_route: Option<f64>,
+
+    /// As for `import`
+    #[arg(long, value_name = "serve|leave")]
+    too_far: Option<maps::TooFar>,
 
     /// Serve whatever pays if every premise is worth this much, as for a point of `curve`. Or `all`
     #[arg(long, value_name = "AMOUNT")]
@@ -174,7 +181,7 @@ fn old_answer(
 
 impl ChangeFlags {
     fn apply(&self, input: &Input, output: &Path, laid: Vec<usize>) -> Result<Variant> {
-        let Loaded::Steiner(instance) = &input.loaded else { bail!("a synthetic tree has no routes") };
+        let Some(instance) = input.loaded.file() else { bail!("a synthetic tree has no routes") };
         let [force, ban, tariff, site] = [&self.force, &self.ban, &self.tariff, &self.site].map(Vec::clone);
         let change = Change {
             force,
@@ -183,6 +190,8 @@ impl ChangeFlags {
             site,
             reach: self.reach,
             revenue_factor: self.revenue_factor,
+            max_route: self.max_route,
+            too_far: self.too_far,
             per_premise: self.per_premise.clone(),
             laid,
         };

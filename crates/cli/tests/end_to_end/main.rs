@@ -15,6 +15,7 @@ mod jobs;
 mod keys;
 mod late;
 mod limits;
+mod longest_route;
 mod machine;
 mod memory;
 mod monitoring;

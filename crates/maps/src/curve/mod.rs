@@ -236,8 +236,11 @@ impl<'a> Curve<'a> {
             Arc::new(Instance::parse(&file, settings).map_err(|error| ImportError(error.to_string()))?);
         let (atlas, _) = self.atlas_of(&file, instance.clone(), self.name)?;
         let edge = |(from, to, cost)| Some((from, to, decimal(&cost)?));
+        let ruled = instance.routes().map(|_| rules::Instance::new(instance.clone()));
+        let ruled = ruled.transpose().map_err(|error| ImportError(error.to_string()))?;
+        let start = ruled.as_ref().map_or(instance.start(), steiner::Ruled::start);
         let edges =
-            instance.stated_edges_of_start().map(|all| Vec::from_iter(all.into_iter().filter_map(edge)));
+            start.map(|start| instance.stated_edges(&start.edges).into_iter().filter_map(edge).collect());
         Ok(self.trial_of(&atlas, Price::All, Answer { edges, ..Answer::default() }))
     }
 

@@ -55,6 +55,7 @@ impl Import<'_> {
         let forms = Vec::from_iter(files.chain(existing));
         self.hints.columns.check(&forms)?;
         self.check_named_files()?;
+        self.limit()?;
         let imported = match (self.roads.first(), self.sites.first(), &self.towns) {
             (Some(_), Some(_), None) if self.routes.is_none() && !is_for_proposals => {
                 self.along_roads(ledger, budget)

@@ -1,13 +1,14 @@
 //! What an import is given, from the command line or the page, and what it gives back.
 
-use crate::Budget;
 use crate::model::draft::Draft;
+use crate::model::limit::{Limit, TooFar};
 use crate::parallel::drop_aside;
 use crate::read::gis::write::Layer;
 use crate::read::gis::{Dataset, Reader};
 use crate::read::ledger::Ledger;
 use crate::read::table::Hints;
 use crate::roads::rules::Rules;
+use crate::{Budget, ImportError};
 use std::io;
 
 /// Either `roads` and `sites`, or `towns`.
@@ -20,6 +21,11 @@ pub struct Import<'a> {
     /// Cable that is built already.
     pub existing: Vec<Dataset<'a>>,
     pub avoid: Option<Dataset<'a>>,
+    /// The most metres of cable between a site and its exchange.
+    pub max_route: Option<f64>,
+    pub too_far: Option<TooFar>,
+    /// Whether every site is protected, whatever its `protect` says.
+    pub protects_all: bool,
 
     /// The files of each of these three may overlap.
     pub roads: Vec<Dataset<'a>>,
@@ -43,6 +49,10 @@ pub struct Import<'a> {
 }
 
 impl Import<'_> {
+    pub(super) fn limit(&self) -> Result<Option<Limit>, ImportError> {
+        Limit::of(self.max_route, self.too_far)
+    }
+
     pub(crate) fn reader<'a>(&'a self, ledger: &'a Ledger, budget: &'a Budget) -> Reader<'a> {
         Reader {
             crs: self.hints.crs.as_ref(),

@@ -19,7 +19,7 @@ use crate::read::{kinds, tags};
 
 use crate::roads::streets::Streets;
 use crate::roads::ways;
-use crate::{Budget, ImportError};
+use crate::{Budget, ImportError, limits};
 
 const OSM_CREDIT: &str = "© OpenStreetMap contributors, ODbL.";
 
@@ -41,6 +41,7 @@ impl Import<'_> {
         };
         let tariffs = self.tariffs.as_ref().map_or(Ok(Tariffs::flat()), read_tariffs)?;
 
+        sites.iter_mut().for_each(|site| site.is_protected |= self.protects_all);
         let region = Region::of(sites.iter().filter_map(|site| site.at));
         let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
         let mut ways = ways::Ways::default();
@@ -107,7 +108,8 @@ impl Import<'_> {
             notes: credits.chain(ledger.notes()).chain(assumed).collect(),
             is_variant: false,
         };
-        let Drafted { draft, remarks, warnings } = survey.draft(budget)?;
+        let Drafted { mut draft, mut remarks, warnings } = survey.draft(budget)?;
+        remarks.extend(limits::impose(&mut draft, self.limit()?)?);
 
         let warnings = [doubts, warnings].concat();
         let findings = draft

@@ -17,7 +17,8 @@ use crate::read::table::{DecimalMark, Rival, Table};
 use crate::read::tags::status::{self, Cable};
 use crate::towns::network::{Network, Town};
 use crate::towns::{examples, lines, propose, routes};
-use crate::{Budget, ImportError};
+use crate::{Budget, ImportError, limits};
+use std::collections::BTreeSet;
 
 /// What a town and its proposed routes take. The figures are measured, and a test holds a peer to them.
 const BYTES_PER_TOWN: usize = 900;
@@ -37,6 +38,7 @@ struct Words {
 
     /// What a plan shows of a town, and the solver has no use for.
     legend: Vec<Entry>,
+    protected: BTreeSet<usize>,
 }
 
 /// What the file of towns shows of the files that refer to it.
@@ -69,10 +71,12 @@ impl Import<'_> {
         let warning =
             "a kilometre of cable costs 1, in the unit of the revenues; give its price with --price-per-km";
         words.notes.extend(ledger.notes());
-        let remarks = [vec![network.summary()], words.notes.clone()].concat();
+        let mut remarks = [vec![network.summary()], words.notes.clone()].concat();
         words.notes.extend(self.attribution.map(str::to_owned));
         let mut draft = network.draft(words.notes);
         draft.legend.extend(words.legend);
+        draft.protected = words.protected;
+        remarks.extend(limits::impose(&mut draft, self.limit()?)?);
         Ok(Imported {
             remarks,
             warnings: Vec::from_iter(is_in_km.then(|| warning.into())),
@@ -108,6 +112,7 @@ impl Import<'_> {
             let sure = town.revenue.as_ref().filter(|_| town.prize().is_none() || town.is_unwanted);
             words.legend.extend(sure.and_then(decimal).map(|sure| Entry::Revenue(vertex, sure)));
             words.legend.extend(town.premises.map(|premises| Entry::Premises(vertex, premises)));
+            words.protected.extend((town.is_protected || self.protects_all).then_some(vertex as usize - 1));
             words.legend.extend(town.is_required.then_some(Entry::Required(vertex)));
         }
 

@@ -20,4 +20,14 @@ impl Buildings {
     pub fn start(&self, vertex: u32, [from, to]: [Position; 2]) -> Position {
         self.0.get(&vertex).map_or(from, |outline| Place::new(from, outline).drop_to(to)[0])
     }
+
+    /// All of that edge, if it has these bends.
+    pub fn polyline(&self, vertex: u32, [from, to]: [Position; 2], bends: &[Position]) -> Vec<Position> {
+        let from = self.start(vertex, [from, to]);
+        let mut polyline = Vec::with_capacity(bends.len() + 2);
+        polyline.push(from);
+        polyline.extend(bends.iter().filter(|bend| ![from, to].contains(bend)));
+        polyline.push(to);
+        polyline
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::draft::Draft;
 use super::legend::Entry;
+use super::limit::Fate;
 use super::slots::Slots;
 use crate::read::site::Demand;
 use disjoint::DisjointSet;
@@ -13,7 +14,7 @@ pub const NO_PLAN: &str = "No plan can exist";
 impl Draft {
     /// The sites that no plan can serve along with most of those that must be.
     pub fn cut_off(&self) -> BTreeSet<usize> {
-        let no_sites = BTreeSet::from_iter(self.stubs().chain(self.anchor()));
+        let no_sites = BTreeSet::from_iter(self.stubs().chain(self.anchor()).chain(self.bypassed()));
         let (mut homes, of_roots) = self.homes();
         homes.retain(|(site, _)| !no_sites.contains(site));
         let (is_required, mut sizes) =
@@ -67,6 +68,14 @@ impl Draft {
         let mut marks = vec![false; self.positions.len()];
         vertices.for_each(|vertex| marks[vertex] = true);
         marks
+    }
+
+    /// They have no edges, but only since they are too far.
+    fn bypassed(&self) -> impl Iterator<Item = usize> {
+        self.legend.iter().filter_map(|entry| match *entry {
+            Entry::TooFar(town, Fate::Bypassed(_)) => (town as usize).checked_sub(1),
+            _ => None,
+        })
     }
 
     /// The vertices that bear the costs of forced routes.

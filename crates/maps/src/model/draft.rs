@@ -2,6 +2,7 @@
 
 use super::groups::Groups;
 use super::legend::{self, Entry};
+use super::limit::Routes;
 use super::order;
 use super::positions::Positions;
 use super::recipe::Recipe;
@@ -43,6 +44,8 @@ pub struct Draft {
     /// The fixed costs of connections, by the numbers of their sites. Those are groups, and each of their edges bears it.
     pub fees: HashMap<u32, Amount>,
     pub legend: Vec<Entry>,
+    pub routes: Option<Routes>,
+    pub protected: BTreeSet<usize>,
 }
 
 impl Draft {
@@ -79,6 +82,12 @@ impl Draft {
             groups: sites.groups.iter().copied().map(own).collect(),
             fees: site::fees(legend.iter().filter_map(Entry::site)),
             legend,
+            routes: instance.routes().map(|routes| Routes {
+                limit: routes.limit,
+                lengths: routes.lengths.clone(),
+                allowances: routes.allowances.iter().map(|&(site, most)| (own(site), most)).collect(),
+            }),
+            protected: instance.protected().iter().copied().map(own).collect(),
         })
     }
 

@@ -2,6 +2,7 @@
 
 use super::draft::{Cost, Draft, Edge};
 use super::legend::Entry;
+use super::limit::Routes;
 use super::{order, stamp};
 use crate::parallel::in_chunks;
 use crate::read::site::Demand;
@@ -55,6 +56,24 @@ impl Draft {
         if !groups.is_empty() {
             let head = format!("Groups\nGroups {}", groups.len());
             add_section(&mut file, &head, &groups, |out, &site| writeln!(out, "G {}", site + 1));
+        }
+        if let Some(Routes { limit, lengths, allowances }) = &self.routes {
+            let lengths = (0..self.edges.len()).map(|edge| (None, lengths.get(edge).copied().unwrap_or(0)));
+            let lines =
+                Vec::from_iter(lengths.chain(allowances.iter().map(|(site, &most)| (Some(*site), most))));
+            add_section(
+                &mut file,
+                &format!("Routes\nLimit {limit}"),
+                &lines,
+                |out, (site, length)| match site {
+                    Some(site) => writeln!(out, "A {} {length}", site + 1),
+                    None => writeln!(out, "L {length}"),
+                },
+            );
+        }
+        if !self.protected.is_empty() {
+            let sites = Vec::from_iter(&self.protected);
+            add_section(&mut file, "Protection", &sites, |out, &site| writeln!(out, "P {}", site + 1));
         }
         let placed = Vec::from_iter(self.positions.placed().map(|(vertex, _)| vertex as u32));
         if !placed.is_empty() {

@@ -1,5 +1,6 @@
 //! What an instance file says about its map. Each entry is one comment line of JSON, which other solvers skip.
 
+use super::limit::{Fate, Limit};
 use super::recipe::Recipe;
 use super::text;
 use crate::earth::Position;
@@ -54,6 +55,11 @@ pub enum Entry {
     Priced(String),
     /// The polyline of an edge that was taken out.
     Banned(Vec<Position>),
+    MaxRoute(Limit),
+    /// The vertex of a site whose shortest route is over that.
+    TooFar(u32, Fate),
+    /// The vertices of the protected sites that lie behind a bridge of the map.
+    Exposed(Vec<u32>),
 }
 
 impl Entry {

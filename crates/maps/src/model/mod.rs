@@ -8,6 +8,7 @@ mod graph;
 mod groups;
 pub mod insides;
 pub mod legend;
+pub mod limit;
 pub mod lineage;
 pub mod notes;
 pub mod order;

@@ -23,10 +23,14 @@ pub fn split(
         let (site, point) = (&mut sites[number], &vertices[number]);
         site.vertex = None;
         let Some(point) = *point else { continue };
-        let terms = site
-            .fee
-            .as_ref()
-            .map(|_| Box::new((site.prize().map(ToString::to_string), site.is_required, site.premises())));
+        let terms = site.fee.as_ref().map(|_| {
+            Box::new((
+                site.prize().map(ToString::to_string),
+                site.is_required,
+                site.is_protected,
+                site.premises(),
+            ))
+        });
         let vertex = match &mut first_terms[point] {
             Some(first) if *first != terms => *parties.entry((point, terms)).or_insert_with(|| {
                 let vertex = draft.add_vertex(draft.positions[point]);

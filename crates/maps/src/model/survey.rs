@@ -80,6 +80,8 @@ impl Survey {
         let mut draft = Draft { scale, positions, ..Draft::default() };
         let others = parties::split(&mut sites, &vertices, &mut draft);
         draft.fees = site::fees(&sites);
+        let protected = sites.iter().filter(|site| site.is_protected && !site.is_source && !site.is_unwanted);
+        draft.protected = protected.filter_map(|site| Some(site.vertex? as usize - 1)).collect();
         let lets_through = |site: &Point, access: &Access| {
             rules.transit && !site.is_building && !(access.is_in_reach && access.drops.is_empty())
         };

@@ -5,6 +5,7 @@ use crate::earth::Position;
 use crate::hashing::{HashMap, HashSet};
 use crate::model::buildings::Buildings;
 use crate::model::legend::Stretch;
+use crate::model::limit::Fate;
 use crate::model::lineage::Lineage;
 use crate::model::recipe::Recipe;
 use crate::price::role::Role;
@@ -52,6 +53,9 @@ pub struct Atlas {
     pub(super) bends: HashMap<usize, Vec<Position>>,
     /// Each [tip](crate::model::tips), with its own site.
     pub(super) tips: HashMap<u32, u32>,
+    /// The vertices for which a rule gave way.
+    pub(super) too_far: HashMap<u32, Fate>,
+    pub(super) exposed: HashSet<u32>,
 }
 
 #[derive(Clone, Default)]
@@ -125,7 +129,35 @@ impl Atlas {
             let edge = self.instance.find_edge(from, to, &stated)? as usize + 1;
             Some(Laid { edge, ends: self.ends(edge)?, cost, closes_a_ring: false, is_idle: false })
         };
-        edges.par_iter().filter_map(laid).collect()
+        let (mut found, mut taken) =
+            (Vec::from_par_iter(edges.par_iter().filter_map(laid)), HashSet::default());
+        // A ring may be two parallel edges that cost the same.
+        for own in found.iter_mut().filter(|_| self.has_rings()) {
+            let ([from, to], cost) =
+                (self.vertices(own.edge), self.instance.stated_cost(own.edge as u32 - 1));
+            let parallel = self.instance.graph().neighbours(from).iter().filter(|next| next.vertex == to);
+            let alike =
+                parallel.map(|next| next.edge).filter(|&edge| self.instance.stated_cost(edge) == cost);
+            let mut edges = [own.edge].into_iter().chain(alike.map(|edge| edge as usize + 1));
+            own.edge = edges.find(|&edge| taken.insert(edge)).unwrap_or(own.edge);
+            own.ends = self.ends(own.edge).unwrap_or(own.ends);
+        }
+        found
+    }
+
+    pub(super) fn has_rings(&self) -> bool {
+        !self.instance.protected().is_empty()
+    }
+
+    pub(super) fn is_protected(&self, vertex: u32) -> bool {
+        self.instance
+            .vertex_of(vertex)
+            .is_some_and(|own| self.instance.protected().binary_search(&own).is_ok())
+    }
+
+    /// Whether `--too-far leave` has taken its site out of the problem.
+    pub(super) fn is_left_out(&self, vertex: u32) -> bool {
+        self.too_far.get(&vertex) == Some(&Fate::LeftOut)
     }
 
     /// A forced edge has its cost again, and a site's edge is without the fixed cost of its connection.
@@ -176,13 +208,7 @@ impl Atlas {
         let [Some(from), Some(to)] = ends.map(|end| self.places.coordinates(end)) else {
             return Vec::new();
         };
-        let from = self.buildings.start(ends[0], [from, to]);
-        let bends = self.bends.get(&edge).map_or(&[][..], |bends| bends);
-        let mut polyline = Vec::with_capacity(bends.len() + 2);
-        polyline.push(from);
-        polyline.extend(bends.iter().filter(|bend| ![from, to].contains(bend)));
-        polyline.push(to);
-        polyline
+        self.buildings.polyline(ends[0], [from, to], self.bends.get(&edge).map_or(&[], Vec::as_slice))
     }
 
     /// The same, as it runs towards one of its ends.

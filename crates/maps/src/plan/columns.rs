@@ -55,8 +55,31 @@ pub const SITE_COLUMNS: &[&str] = &[
 pub const FEE: &str = "connection_cost";
 /// Marks a site that an earlier plan served.
 pub const WAS_SERVED: &str = "was_served";
+/// Marks a site whose shortest route is over the limit.
+pub const TOO_FAR: &str = "too_far";
+pub const PROTECT: &str = "protect";
+/// Marks a protected site that lies behind the only way in.
+pub const EXPOSED: &str = "exposed";
+pub const SECOND_ROUTE: &str = "second_route_metres";
+/// Of a cable in a plan with rings: the premises that its cut would leave dark.
+pub const DARK: &str = "premises_dark";
 /// Ours only in some plans, or a GIS's.
-const RESERVED: &[&str] = &["id", "fid", "geom", "change", "phase", "served_at", WAS_SERVED, FEE, OF_ROAD];
+const RESERVED: &[&str] = &[
+    "id",
+    "fid",
+    "geom",
+    "change",
+    "phase",
+    "served_at",
+    TOO_FAR,
+    PROTECT,
+    EXPOSED,
+    SECOND_ROUTE,
+    DARK,
+    WAS_SERVED,
+    FEE,
+    OF_ROAD,
+];
 
 /// A plan of 0.3 has no fees and no shares, so a column of that name is the user's own.
 pub fn fee(site: &Fields) -> Option<Amount> {

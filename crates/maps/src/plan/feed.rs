@@ -40,6 +40,8 @@ pub struct Node {
     pub sites: u64,
     /// The stop that it is named for, which is an exchange if one is here.
     pub stop: Option<usize>,
+    /// In a plan with protected sites: whether the edge that feeds it lies on a ring.
+    pub is_on_a_ring: Option<bool>,
 }
 
 pub struct Feed<'a> {

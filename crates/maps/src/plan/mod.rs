@@ -20,6 +20,7 @@ mod overlap;
 mod parts;
 mod phases;
 mod reading;
+mod rings;
 mod routing;
 mod rows;
 mod runs;

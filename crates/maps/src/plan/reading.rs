@@ -6,6 +6,7 @@ use crate::amounts::{apportion, decimal, float};
 use crate::hashing::{HashMap, HashSet};
 use crate::model::buildings::Buildings;
 use crate::model::legend::{self, Entry, Stretch};
+use crate::model::limit::Fate;
 use crate::model::lineage::Lineage;
 use crate::model::stamp;
 use crate::price::role::Role;
@@ -51,6 +52,8 @@ impl Atlas {
             stretches_up_to: Vec::new(),
             bends: HashMap::default(),
             tips: HashMap::default(),
+            too_far: HashMap::default(),
+            exposed: HashSet::default(),
         };
         let mut terms = Terms::default();
         let damaged = legend::read(file)
@@ -66,6 +69,11 @@ impl Atlas {
         let edges = atlas.edges().take_while(|_| !terms.tips.is_empty());
         let to_tips = Vec::from_iter(edges.filter(|(_, ends)| terms.tips.contains(&ends[1])));
         atlas.tips = to_tips.into_iter().rev().map(|(_, [site, tip])| (tip, site)).collect();
+        for site in &mut atlas.sites {
+            let fate = site.vertex.and_then(|vertex| atlas.too_far.get(&vertex));
+            site.is_too_far = fate.is_some();
+            site.vertex.take_if(|_| fate == Some(&Fate::LeftOut));
+        }
         if atlas.sites.is_empty() {
             atlas.learn_demands(&terms);
             // A tree that was filled in order has half-empty nodes, and a peer has little room for a plan.
@@ -102,6 +110,9 @@ impl Atlas {
                     (required.contains(&vertex), premises.get(&vertex).copied());
                 town.revenue = prize.or_else(|| revenues.get(&vertex).cloned());
             }
+        }
+        for (vertex, town) in self.towns.iter_mut().filter(|(vertex, _)| self.too_far.contains_key(vertex)) {
+            town.premises = premises.get(vertex).copied();
         }
     }
 
@@ -191,7 +202,13 @@ impl Atlas {
             Entry::Priced(price) => self.price = Some(price),
             Entry::Tips(all) => terms.tips.extend(all.into_iter().map(|tip| tip as u32)),
             Entry::Recipe(recipe) => self.recipe = Some(*recipe),
-            Entry::VariantOf(_) | Entry::Trend(_) | Entry::NewRules | Entry::Anchor(_) => {}
+            Entry::TooFar(vertex, fate) => drop(self.too_far.insert(vertex, fate)),
+            Entry::Exposed(vertices) => self.exposed.extend(vertices),
+            Entry::VariantOf(_)
+            | Entry::Trend(_)
+            | Entry::NewRules
+            | Entry::Anchor(_)
+            | Entry::MaxRoute(_) => {}
         }
     }
 }

@@ -17,6 +17,7 @@ use steiner::format::Amount;
 const MOST_ROUNDS: usize = 8;
 
 /// Millimetres of digging that could be spared, and then of the route itself. A way to serve a site that is second choice counts as one of the first.
+/// Under a longest route, the route's own come first.
 type Length = [u64; 2];
 const UNREACHED: Length = [u64::MAX; 2];
 
@@ -78,8 +79,9 @@ impl<'a> Network<'a> {
     fn new(atlas: &'a Atlas, laid: &'a [Laid], forgone: &HashSet<u32>) -> Option<Self> {
         let (instance, graph, nothing) = (&atlas.instance, atlas.instance.graph(), Amount::default());
         let (forced, fees) = (HashSet::<_>::from_iter(atlas.forced.values()), site::fees(&atlas.sites));
-        let paid =
-            Vec::from_iter(laid.iter().filter(|own| own.cost != nothing || forced.contains(&own.edge)));
+        // A ring needs its free edges too, and no others.
+        let is_kept = |own: &&Laid| own.cost != nothing || forced.contains(&own.edge) || atlas.has_rings();
+        let paid = Vec::from_iter(laid.iter().filter(is_kept));
         let [mut is_group, mut is_closed] = [(); 2].map(|()| vec![false; graph.vertex_count()]);
         instance.sites().groups.iter().for_each(|&site| is_group[site as usize] = true);
         let dropped =
@@ -92,13 +94,15 @@ impl<'a> Network<'a> {
         let is_free = |edge: usize| {
             let ends = atlas.vertices(edge);
             let fee = fees.get(&instance.number_of(ends[0]));
-            (fee.is_some() || graph.edges()[edge - 1].cost == 0)
+            !atlas.has_rings()
+                && (fee.is_some() || graph.edges()[edge - 1].cost == 0)
                 && ends.iter().all(|&end| !is_closed[end as usize])
                 && !atlas.forced.contains_key(&edge)
                 && instance.stated_cost(edge as u32 - 1) == *fee.unwrap_or(&nothing)
         };
         let usable = (1..=graph.edges().len()).into_par_iter().filter(|&edge| is_free(edge) || is_paid(edge));
-        let usable = Some(Vec::from_par_iter(usable)).filter(|usable| usable.len() > laid.len())?;
+        let usable = Some(Vec::from_par_iter(usable))
+            .filter(|usable| usable.len() > laid.len() || atlas.has_rings())?;
         let length = |edge: usize| {
             atlas.is_cable(edge).then_some(())?;
             let role = atlas.stretch(edge).map(|own| own.1);
@@ -113,6 +117,13 @@ impl<'a> Network<'a> {
         let mut edges =
             Vec::from_par_iter(usable.par_iter().map(|&edge| (edge, length(edge).unwrap_or_default())));
         atlas.prefer_built_drops(&mut edges, &is_group);
+        if let Some(routes) = instance.routes() {
+            // No route may come out longer than the answer's.
+            edges
+                .iter_mut()
+                .for_each(|(edge, length)| *length = [routes.lengths[*edge - 1].into(), length[0]]);
+            needs_no_cable.fill(true);
+        }
         Some(Self {
             atlas,
             paid,

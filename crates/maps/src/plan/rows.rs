@@ -1,9 +1,12 @@
 //! The rows of a plan's cables and sites.
 
 use super::atlas::{Atlas, Laid, Town};
-use super::columns::{FEE, WAS_SERVED, to_centimetres, with_all, with_its_sites};
+use super::columns::{
+    EXPOSED, FEE, PROTECT, SECOND_ROUTE, TOO_FAR, WAS_SERVED, to_centimetres, with_all, with_its_sites,
+};
 use super::feed::{Feed, Stop};
 use super::parts::{Part, Parts};
+use super::rings::Rings;
 use super::runs::{self, Lines, Run};
 use super::{bill, phases, shares};
 use crate::amounts::decimal;
@@ -59,14 +62,25 @@ impl Atlas {
                 .sites
                 .par_iter()
                 .zip(of_tree)
-                .map(|(site, more)| site_row(site, status(site.vertex), &more))
+                .map(|(site, more)| {
+                    site_row(
+                        site,
+                        status(site.vertex),
+                        &self.with_rules(more, site.vertex.filter(|_| site.is_protected)),
+                    )
+                })
                 .collect(),
             false => {
                 let row = |((&vertex, town), more): ((&u32, &Town), Fields)| Row {
                     polyline: self.places.coordinates(vertex).into_iter().collect(),
                     fields: with_all(
-                        town_fields(town, connected.contains(&vertex), status(Some(vertex))),
-                        &more,
+                        town_fields(
+                            town,
+                            connected.contains(&vertex),
+                            status(Some(vertex).filter(|&own| !self.is_left_out(own))),
+                        )
+                        .with(TOO_FAR, self.too_far.contains_key(&vertex).then_some(true)),
+                        &self.with_rules(more, Some(vertex).filter(|_| !town.is_source)),
                     )
                     .tight(),
                 };
@@ -76,22 +90,45 @@ impl Atlas {
         Rows { cables, sites, notes }
     }
 
+    fn with_rules(&self, fields: Fields, vertex: Option<u32>) -> Fields {
+        match vertex.filter(|&vertex| self.is_protected(vertex)) {
+            Some(vertex) => {
+                fields.with(PROTECT, true).with(EXPOSED, self.exposed.contains(&vertex).then_some(true))
+            }
+            None => fields,
+        }
+    }
+
+    /// Returns the metres of each stop's second route.
+    fn mark_rings(&self, feed: &mut Feed) -> Vec<Option<f64>> {
+        let rings = Rings::of(feed);
+        let second_route = |stop: &Stop| {
+            stop.vertex.filter(|&vertex| self.is_geographic && self.is_protected(vertex))?;
+            rings.second_route(feed.node_of(stop)?)
+        };
+        let (metres, marks) = (feed.stops.par_iter().map(second_route).collect(), rings.is_on_one);
+        feed.nodes.iter_mut().zip(marks).for_each(|(node, is_on_one)| node.is_on_a_ring = Some(is_on_one));
+        metres
+    }
+
     /// The cables, what the tree says of each stop, and any notes. Phases share their budgets, so they need the whole.
     fn in_parts(&self, laid: &[Laid], stops: &[Stop]) -> (Vec<Row>, Vec<Fields>, Vec<String>) {
-        let may_be_parted = self.is_of_roads() && self.detail.budgets().is_empty();
+        let may_be_parted = self.is_of_roads() && self.detail.budgets().is_empty() && !self.has_rings();
         let (lines, parts) = rayon::join(
             || self.is_of_roads().then(|| Lines::of(self)),
             || may_be_parted.then(|| Parts::of(self, laid, stops)).flatten(),
         );
         let Some(Parts { all, slots }) = parts else {
-            let (runs, stops, notes) = self.along(&Feed::new(self, laid, stops), lines.as_ref());
+            let mut feed = Feed::new(self, laid, stops);
+            let second_routes = if self.has_rings() { self.mark_rings(&mut feed) } else { Vec::new() };
+            let (runs, stops, notes) = self.along(&feed, lines.as_ref(), &second_routes);
             return (runs.into_iter().map(|run| run.row).collect(), stops, notes);
         };
         let draw = |part: Part| {
             let laid = Vec::from_iter(part.laid.iter().map(|&place| laid[place as usize].clone()));
             let stops = Vec::from_iter(part.stops.iter().map(|&place| stops[place as usize]));
             let feed = Feed::of_part(self, &laid, &stops, Some((&slots, part.vertices)));
-            let (runs, of_stops, _) = self.along(&feed, lines.as_ref());
+            let (runs, of_stops, _) = self.along(&feed, lines.as_ref(), &[]);
             let mut cables = Vec::from_iter(runs.into_iter().map(|run| (part.laid[run.first], run.row)));
             cables.shrink_to_fit();
             (cables, Vec::from_iter(part.stops.into_iter().zip(of_stops)))
@@ -109,7 +146,12 @@ impl Atlas {
         (cables, of_stops, Vec::new())
     }
 
-    fn along(&self, feed: &Feed, lines: Option<&Lines>) -> (Vec<Run>, Vec<Fields>, Vec<String>) {
+    fn along(
+        &self,
+        feed: &Feed,
+        lines: Option<&Lines>,
+        second_routes: &[Option<f64>],
+    ) -> (Vec<Run>, Vec<Fields>, Vec<String>) {
         let (mut runs, ends) = match lines.map(|lines| runs::merge(lines, feed)) {
             Some((runs, ends)) => (runs, Some(ends)),
             None => (self.routes(feed), None),
@@ -120,6 +162,7 @@ impl Atlas {
             let fields = Fields::roomy()
                 .with("exchange", feed.exchange_of(node))
                 .with("route_metres", self.is_geographic.then(|| to_centimetres(feed.nodes[node].metres)))
+                .with(SECOND_ROUTE, second_routes.get(number).copied().flatten().map(to_centimetres))
                 .with_amount("cost_share", Some(share))
                 .with_amount(FEE, stop.fee)
                 .with("served_at", ends.as_ref().map(|ends| ends.id(feed, node)).filter(|id| id != stop.id));
@@ -183,17 +226,18 @@ fn interleaved(lists: Vec<Vec<(u32, Row)>>, most: usize) -> Vec<Row> {
 }
 
 fn town_fields(town: &Town, is_connected: bool, status: &str) -> Fields {
+    let serve = town.serve || status == bill::LEFT_OUT;
     Fields::default()
         .with("kind", "town")
         .with("town", &town.id)
         .with("name", &town.name)
-        .with("serve", town.serve)
+        .with("serve", serve)
         .with("connected", is_connected)
-        .with("status", town.serve.then_some(status))
+        .with("status", serve.then_some(status))
         .with("revenue", &town.revenue)
         .with("source", town.is_source.then_some(true))
         .with("required", town.is_required.then_some(true))
-        .with("premises", town.serve.then(|| town.premises()))
+        .with("premises", serve.then(|| town.premises()))
 }
 
 fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
@@ -207,6 +251,7 @@ fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
         .with("source", site.is_source.then_some(true))
         .with("required", site.is_required.then_some(true))
         .with("premises", site.premises())
+        .with(TOO_FAR, site.is_too_far.then_some(true))
         .with(WAS_SERVED, (site.is_connected && !site.is_source).then_some(true));
     let fields = with_its_sites(with_all(fields, of_tree), &site.attributes.fields());
     Row { polyline: site.at.into_iter().collect(), fields: fields.tight() }

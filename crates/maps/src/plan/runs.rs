@@ -3,7 +3,7 @@
 
 use super::atlas::{ADDED, Atlas, Laid};
 use super::audit::Audit;
-use super::columns::{to_centimetres, with_all, with_its_roads};
+use super::columns::{DARK, to_centimetres, with_all, with_its_roads};
 use super::ends::Ends;
 use super::feed::{Feed, Node};
 use crate::amounts::float;
@@ -38,6 +38,10 @@ impl Run {
     pub fn new(feed: &Feed, mut row: Row, first: usize, end: usize) -> Self {
         row.fields.set("exchange", feed.exchange_of(end));
         row.fields.set("premises_beyond", feed.nodes[end].premises);
+        row.fields.set(
+            DARK,
+            feed.nodes[end].is_on_a_ring.map(|is_safe| if is_safe { 0 } else { feed.nodes[end].premises }),
+        );
         Self { row: Row { fields: row.fields.tight(), ..row }, first, end, specks: Vec::new() }
     }
 }
@@ -156,9 +160,9 @@ fn is_idle(feed: &Feed, node: &Node) -> bool {
 /// Of the edge that feeds each node. `None` if that is no cable, or is free and leads nowhere.
 fn roads<'a, 'b>(lines: &'b Lines<'a>, feed: &Feed) -> Vec<Option<&'b Road<'a>>> {
     let &Lines { atlas, ref described, plain_drop, .. } = lines;
-    let mut is_needed = Vec::from_iter(
-        feed.nodes.iter().map(|node| node.sites > 0 || node.cost > 0.0 || is_idle(feed, node)),
-    );
+    let mut is_needed = Vec::from_iter(feed.nodes.iter().map(|node| {
+        node.sites > 0 || node.cost > 0.0 || node.is_on_a_ring == Some(true) || is_idle(feed, node)
+    }));
     for (number, node) in feed.nodes.iter().enumerate().rev() {
         node.parent.iter().for_each(|&(parent, _)| is_needed[parent] |= is_needed[number]);
     }
@@ -208,6 +212,7 @@ fn chains(atlas: &Atlas, feed: &Feed, roads: &[Option<&Road>]) -> Vec<Vec<usize>
         // Two drops that meet on a road are two sites'.
         let is_drop = matches!(road.kind.role, Role::Drop | Role::ExistingDrop);
         let is_alike = is_alike && (!is_drop || stretch(parent) == stretch(number));
+        let is_alike = is_alike && feed.nodes[parent].is_on_a_ring == node.is_on_a_ring;
         if is_alike && branches[parent] == 1 && feed.nodes[parent].sites == node.sites {
             chain_of[number] = chain_of[parent];
         } else {

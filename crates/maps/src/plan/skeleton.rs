@@ -85,7 +85,12 @@ impl Atlas {
     pub(crate) fn premises(&self) -> u64 {
         let sites = self.sites.iter().filter(|site| !site.is_unwanted).map(|site| site.premises());
         sites
-            .chain(self.towns.values().filter(|town| town.serve).map(|town| town.premises()))
+            .chain(
+                self.towns
+                    .iter()
+                    .filter(|(vertex, town)| town.serve || self.is_left_out(**vertex))
+                    .map(|own| own.1.premises()),
+            )
             .map(u64::from)
             .sum()
     }

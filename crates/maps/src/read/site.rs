@@ -56,6 +56,9 @@ pub struct Site {
     /// Whether it is to be served whatever that costs.
     #[serde(rename = "required", default, skip_serializing_if = "Not::not")]
     pub is_required: bool,
+    /// Whether it is to survive the cut of any one trench.
+    #[serde(rename = "protect", default, skip_serializing_if = "Not::not")]
+    pub is_protected: bool,
     /// Whether it is an exchange.
     #[serde(rename = "source", default, skip_serializing_if = "Not::not")]
     pub is_source: bool,
@@ -69,6 +72,9 @@ pub struct Site {
     /// In a variant: it is part of the problem even if no cable can reach it, or cutting it off would save its cost.
     #[serde(skip)]
     pub stays: bool,
+    /// In a plan: its shortest route is over the limit.
+    #[serde(skip)]
+    pub is_too_far: bool,
 }
 
 fn write<S: Serializer>(revenue: &Option<Amount>, out: S) -> Result<S::Ok, S::Error> {

@@ -3,7 +3,7 @@
 use super::gis::{Crs, Dataset, Format, Geometry, Purpose, Reader, Shape, Stated, strip_plan};
 use super::place::Outline;
 use super::sheet::columns::{
-    Form, ID, LATITUDE, LONGITUDE, NAME, PREMISES, REQUIRED, REVENUE, SERVE, SOURCE, X, Y,
+    Form, ID, LATITUDE, LONGITUDE, NAME, PREMISES, PROTECT, REQUIRED, REVENUE, SERVE, SOURCE, X, Y,
 };
 use super::site::Site;
 use super::standing::Standing;
@@ -57,7 +57,9 @@ impl<'a> Sites<'a> {
         if table.rows.is_empty() {
             return Err(ImportError::in_file(table.file, format!("there are no {plural} in it")));
         }
-        [REVENUE, PREMISES, SERVE, REQUIRED].into_iter().for_each(|column| table.empty_nulls(column));
+        [REVENUE, PREMISES, SERVE, REQUIRED, PROTECT]
+            .into_iter()
+            .for_each(|column| table.empty_nulls(column));
         let has_half_a_grid = !table.has(LATITUDE) && table.headings.iter().any(|own| X.contains(&&**own));
         table.require(if table.has(X) || has_half_a_grid { &[Y, X] } else { &[LATITUDE, LONGITUDE] })?;
         let letters: usize = table.headings.iter().map(String::len).sum();
@@ -169,8 +171,10 @@ impl Reading<'_> {
             is_unwanted: cell(SERVE).flag()? == Some(false) && !is_source,
             is_source,
             is_required,
+            is_protected: cell(PROTECT).flag()? == Some(true),
             premises: text(PREMISES).map(|_| self.premises(row)).transpose()?,
             fee: None,
+            is_too_far: false,
             is_connected: false,
             may_be_connected: false,
             revenue: text(REVENUE).map(|_| self.revenue(row)).transpose()?,

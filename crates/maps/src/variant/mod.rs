@@ -20,11 +20,12 @@ use crate::import::Imported;
 use crate::model::draft::Draft;
 use crate::model::insides;
 use crate::model::legend::Entry;
+use crate::model::limit::{Limit, TooFar};
 use crate::model::lineage::Lineage;
 use crate::model::survey::Drafted;
 use crate::parallel::drop_aside;
 use crate::plan::{Atlas, Drawing};
-use crate::{Budget, ImportError};
+use crate::{Budget, ImportError, limits};
 use ground::Routes;
 use serde::Deserialize;
 use std::collections::HashSet;
@@ -44,6 +45,9 @@ pub struct Change {
     pub reach: Option<f64>,
     pub site: Vec<String>,
     pub revenue_factor: Option<f64>,
+    /// With 0, routes have no limit.
+    pub max_route: Option<f64>,
+    pub too_far: Option<TooFar>,
     /// An amount, or `all`.
     #[serde(deserialize_with = "number_or_text")]
     pub per_premise: Option<String>,
@@ -106,11 +110,19 @@ impl Change {
             ));
         }
         // A curve takes such a variant for its original at that price.
-        if self.per_premise.is_some() && (self.changes_terms() || self.force.len() + self.ban.len() > 0) {
+        let changes_limit = self.max_route.is_some() || self.too_far.is_some();
+        if self.per_premise.is_some()
+            && (self.changes_terms() || changes_limit || self.force.len() + self.ban.len() > 0)
+        {
             return Err(ImportError(
                 "a price for each premise goes with no other change; make that first".into(),
             ));
         }
+        if self.per_premise.is_some() && !draft.protected.is_empty() {
+            return Err(ImportError("a price for each premise cannot yet be combined with `protect`".into()));
+        }
+        // A price leaves the sites that are too far as they are, so that all prices choose among the same plans.
+        let old_limit = if self.per_premise.is_some() { None } else { limits::lift(&mut draft)? };
         let mut lineage = Lineage::of(file, instance);
         let mut ancestors = Vec::from_iter(lineage.hashes().cloned());
         let mut trend = Trend { may_rise: self.force.len() + self.ban.len() > 0, may_fall: false };
@@ -144,11 +156,15 @@ impl Change {
         trend.add_doubt(self.per_premise.is_some());
         let (routes, has_rivals) = forcing::force_and_ban(&mut draft, &self.force, &self.ban, &laid)?;
         words.extend(routes);
+        let limit = self.limit(old_limit, &mut words)?;
+        // What a rule allows rests on the map, so any change may loosen it.
+        trend.add_doubt(old_limit.or(limit).is_some() || !draft.protected.is_empty());
         if words.len() == before {
             return Err(ImportError("name a change".into()));
         }
         let reach = draft.recipe().and_then(|recipe| recipe.rules.reach);
         insides::complete(&mut draft, reach, budget)?;
+        imported.remarks.extend(limits::impose(&mut draft, limit)?);
         let lost = draft.cut_off();
         imported.obstacle = draft.obstacle(&lost);
         let cut_off = notes::cut_off(&draft, &lost);
@@ -164,6 +180,20 @@ impl Change {
 
     fn changes_terms(&self) -> bool {
         !self.tariff.is_empty() || !self.site.is_empty() || self.reach.or(self.revenue_factor).is_some()
+    }
+
+    fn limit(&self, old: Option<Limit>, words: &mut Vec<String>) -> Result<Option<Limit>, ImportError> {
+        let metres = self.max_route.or(old.map(|old| old.metres)).filter(|&metres| metres != 0.0);
+        let too_far = self.too_far.or(old.and_then(|old| old.too_far).filter(|_| metres.is_some()));
+        words
+            .extend(self.max_route.map(|_| {
+                metres.map_or("routes of any length".into(), |own| format!("routes up to {own} m"))
+            }));
+        words.extend(self.too_far.map(|too_far| match too_far {
+            TooFar::Serve => "serve what is too far".into(),
+            TooFar::Leave => "leave what is too far".into(),
+        }));
+        Limit::of(metres, too_far)
     }
 
     fn factor(&self, words: &mut Vec<String>) -> Result<Option<Amount>, ImportError> {

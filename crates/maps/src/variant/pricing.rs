@@ -6,6 +6,7 @@ use crate::amounts::decimal;
 use crate::error::quote;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
+use crate::model::limit::Fate;
 use crate::read::site::Demand;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use steiner::format::Amount;
@@ -73,7 +74,11 @@ pub fn apply(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
     offer(draft, &price.clone().unwrap_or_default());
     if price.is_none() {
         let is_held = draft.has_one_mainland();
-        let lost = if is_held { draft.cut_off() } else { BTreeSet::new() };
+        let mut lost = if is_held { draft.cut_off() } else { BTreeSet::new() };
+        lost.extend(draft.legend.iter().filter_map(|entry| match *entry {
+            Entry::TooFar(site, fate) if fate != Fate::Served => (site as usize).checked_sub(1),
+            _ => None,
+        }));
         let wanted = options.iter().filter(|(site, premises)| **premises > 0 && !lost.contains(site));
         draft.demands.extend(wanted.map(|(&site, _)| (site, Demand::Required)));
         // With nothing to hold it to one part of the map, only the solver can choose the part.

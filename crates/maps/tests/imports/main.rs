@@ -21,6 +21,7 @@ mod handed_back;
 mod joining;
 mod kept;
 mod laws;
+mod longest_route;
 mod more;
 mod optima;
 mod parts;

@@ -5,12 +5,11 @@ use geo::{Destination, Geodesic};
 use gridwise_maps::gis::{Dataset, Source};
 use gridwise_maps::plan::{Detail, Drawing};
 use gridwise_maps::variant::{Change, Variant};
-use gridwise_maps::{Atlas, Budget, Hints, Import, Imported, Rules};
+use gridwise_maps::{Atlas, Budget, Hints, Import, Imported, Rules, TooFar};
 use local::{Options, Outcome};
-use search::Instance as _;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use steiner::{Instance, Settings};
+use steiner::{Assurance, Instance, Ruled, Settings};
 
 pub type Metres = [f64; 2];
 
@@ -64,6 +63,8 @@ pub struct Town {
     pub rules: Rules,
     pub hints: Hints,
     pub keep: Vec<String>,
+    pub max_route: Option<f64>,
+    pub too_far: Option<TooFar>,
 }
 
 pub fn dataset(bytes: &[u8]) -> Dataset<'_> {
@@ -83,6 +84,8 @@ impl Town {
             barriers: self.barriers.as_deref().map(dataset),
             hints: self.hints.clone(),
             keep: self.keep.clone(),
+            max_route: self.max_route,
+            too_far: self.too_far,
             ..Import::default()
         };
         import.run(budget).map_err(|error| error.to_string())
@@ -121,18 +124,31 @@ impl Solved {
     }
 
     pub fn in_detail(file: String, detail: Detail) -> Self {
-        let instance = Arc::new(Instance::parse(file.as_bytes(), Settings::default()).unwrap());
-        let Ok(Outcome::Optimal { best, .. }) = local::solve(instance.clone(), &Options::default()) else {
+        let assurance =
+            if file.contains("\nSECTION Routes\n") { Assurance::Verify } else { Assurance::Plain };
+        let instance = Arc::new(
+            Instance::parse(file.as_bytes(), Settings::default().with_assurance(assurance)).unwrap(),
+        );
+        let ruled: Option<Arc<dyn Ruled>> = match (instance.routes(), instance.protected()) {
+            (None, []) => None,
+            (Some(_), _) => Some(Arc::new(rules::Instance::new(instance.clone()).unwrap())),
+            (None, _) => Some(Arc::new(rings::Instance::new(instance.clone()).unwrap())),
+        };
+        let problem: Arc<dyn search::Instance> =
+            ruled.clone().map_or(instance.clone() as _, |ruled| ruled as _);
+        let Ok(Outcome::Optimal { best, .. }) = local::solve(problem.clone(), &Options::default()) else {
             panic!("no optimum:\n{file}")
         };
-        let edges = instance.stated_edges_of(&best.bytes).unwrap().into_iter();
+        let edges =
+            ruled.map_or_else(|| instance.edge_ids_of(&best.bytes), |ruled| ruled.edges_of(&best.bytes));
+        let edges = instance.stated_edges(&edges.unwrap()).into_iter();
         let edges = edges.map(|edge| instance.tolls().net(edge));
         let edges: Vec<_> = edges.map(|(from, to, cost)| format!("[{from},{to},{cost}]")).collect();
         let rest =
             r#""job":"","name":"town","status":"optimal","nodes":0,"seconds":0,"share_done":1,"priority":0"#;
         let answer: Answer =
             serde_json::from_str(&format!(r#"{{{rest},"edges":[{}]}}"#, edges.join(","))).unwrap();
-        let stated = instance.scale().format(best.cost - instance.offset());
+        let stated = instance.scale().format(best.cost - problem.offset());
         let hash = Some(instance.hash().into());
         let (cost, atlas) =
             (stated.parse().unwrap(), Atlas::new(file.as_bytes(), instance).in_detail(detail));

@@ -63,6 +63,7 @@ const ofSite = (facts) => ({
   finding: facts.finding,
   isLeftOut: facts.status === "left_out",
   cost: costPerPremise(facts),
+  route: facts.source === true ? null : facts.route_metres,
 });
 
 /** A site that is out of reach may be anywhere, such as where its latitude and longitude were swapped. */

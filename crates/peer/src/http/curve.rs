@@ -6,7 +6,6 @@ use super::map_task::{CurveParameters, Done, Format, Inputs, Task, unavailable, 
 use super::map_work::{self, Job};
 use super::refusal::{Outcome, bad_input};
 use super::state::Shared;
-use crate::loader::Loaded;
 use api::ErrorKind;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -72,7 +71,8 @@ pub fn write_curve(
     reply: &mut dyn Write,
 ) -> Done {
     let refuse = |error| bad_input(error).0;
-    let Job { file, loaded: Loaded::Steiner(instance), answer } = Job::read(&mut inputs)? else {
+    let Job { file, loaded, answer } = Job::read(&mut inputs)?;
+    let Some(instance) = loaded.into_file() else {
         return Err(ErrorKind::Refused.because("a synthetic tree has no premises"));
     };
     let targets = Target::parse(asked.coverage.as_deref(), asked.budget.as_deref()).map_err(refuse)?;

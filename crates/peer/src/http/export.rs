@@ -119,8 +119,8 @@ fn read_record(record: &[u8]) -> io::Result<Record> {
 /// An export of an earlier release has no digests. But its answer was made from its record and its file, so it shows
 /// most damage to them.
 fn agrees(answer: &Answer, job: &str, name: &str, settings: &JobSettings, loaded: &Loaded) -> bool {
-    let is_its_tree = match (loaded, &answer.edges, &answer.cost) {
-        (Loaded::Steiner(instance), Some(edges), Some(cost)) => {
+    let is_its_tree = match (loaded.file(), &answer.edges, &answer.cost) {
+        (Some(instance), Some(edges), Some(cost)) => {
             let edge = |(from, to, cost): &api::Edge| Some((*from, *to, Amount::parse(cost.as_str())?));
             let tree = edges.iter().map(edge).collect::<Option<Vec<_>>>().zip(Amount::parse(cost.as_str()));
             tree.is_some_and(|(edges, cost)| instance.check(&edges, &cost).is_ok())

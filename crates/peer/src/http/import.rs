@@ -36,6 +36,14 @@ pub struct ImportRequest {
     #[serde(default, deserialize_with = "one_or_many")]
     existing: Vec<File>,
     avoid: Option<File>,
+    /// The most metres of cable between any site and its exchange.
+    max_route: Option<f64>,
+    /// `serve` or `leave`.
+    #[schema(value_type = Option<String>)]
+    too_far: Option<maps::TooFar>,
+    /// `all` protects every site, whatever its `protect` says.
+    #[schema(value_type = Option<String>)]
+    protect: Option<Protect>,
     barriers: Option<File>,
     /// Columns that the instance is to have though nothing reads them, or `all`.
     #[serde(default)]
@@ -74,6 +82,12 @@ pub struct ImportRequest {
     #[serde(default)]
     junctions: bool,
     price_per_km: Option<f64>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Protect {
+    All,
 }
 
 /// Its content is `text` or `base64`.
@@ -198,6 +212,9 @@ impl ImportRequest {
                 as_of,
             },
             existing: self.existing.iter().map(File::dataset).collect(),
+            max_route: self.max_route,
+            too_far: self.too_far,
+            protects_all: self.protect.is_some(),
             avoid: self.avoid.as_ref().map(File::dataset),
             roads: self.roads.iter().map(File::dataset).collect(),
             sites: self.sites.iter().map(File::dataset).collect(),

@@ -66,7 +66,7 @@ impl Attempt {
         for tolls in [Thrift::WithoutPenalties, Thrift::Lean, Thrift::Ample] {
             let mut own = JobSettings { round: self.settings.round.clone(), ..held.clone() };
             let loaded = library.open(&self.file, &own)?;
-            let fits = |loaded: &Loaded| matches!(loaded, Loaded::Steiner(file) if file.fits_with(tolls));
+            let fits = |loaded: &Loaded| loaded.file().is_some_and(|file| file.fits_with(tolls));
             own.keep_prizes(loaded, |finer| {
                 read_if_it_fits(&self.file, finer, library).map(|read| read.filter(fits))
             })?;

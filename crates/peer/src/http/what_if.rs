@@ -9,7 +9,6 @@ use super::refusal::{Outcome, bad_input};
 use super::settings::settings;
 use super::state::Shared;
 use super::submit;
-use crate::loader::Loaded;
 use api::{ErrorKind, job_name};
 use axum::body::Body;
 use axum::response::Response;
@@ -53,7 +52,8 @@ pub fn vary(
     budget: &Budget,
     reply: &mut dyn Write,
 ) -> Done {
-    let Job { file, loaded: Loaded::Steiner(instance), answer } = job else {
+    let Job { file, loaded, answer } = job;
+    let Some(instance) = loaded.into_file() else {
         return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
     };
     let (edges, mut drawing) = (answer.edges.as_deref(), None);

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use maps::Budget;
 use maps::curve::{Curve, Outcome, Point, Target, USUAL_POINTS};
 use maps::gis::write;
-use peer::loader::{JobSettings, Loaded, gap_ppm};
+use peer::loader::{JobSettings, gap_ppm};
 use rayon::prelude::*;
 use solvers::{Round, with_losses};
 use std::io::Write;
@@ -113,7 +113,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let stop = Stop::after(args.time_limit);
     let fleet = args.fleet(&stop)?;
     let Input { name, bytes, loaded, .. } = Input::read_map(&args.file)?;
-    let Loaded::Steiner(instance) = &loaded else { bail!("a synthetic tree has no premises") };
+    let Some(instance) = loaded.file() else { bail!("a synthetic tree has no premises") };
     let detail = args.plan_files.detail()?;
     detail.check(instance)?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;

@@ -15,8 +15,18 @@ pub const ROAD_PREFIX: &str = "road_";
 pub const OF_ROAD: &str = "of_road";
 
 const OF_ALL: &[&str] = &["kind", "class", "status", "metres", "cost", "served", "connected"];
-const OF_CABLES: &[&str] =
-    &["from", "to", "site", "exchange", "premises_beyond", RATE, "tariff_row", "phase", OF_ROAD];
+const OF_CABLES: &[&str] = &[
+    "from",
+    "to",
+    "site",
+    "exchange",
+    "premises_beyond",
+    "premises_dark",
+    RATE,
+    "tariff_row",
+    "phase",
+    OF_ROAD,
+];
 
 /// Of a cable.
 pub fn is_a_plans_column(name: &str) -> bool {
@@ -66,6 +76,9 @@ pub fn strip_plan(fields: &mut Fields) {
             [_, true] => &[
                 "exchange",
                 "route_metres",
+                "second_route_metres",
+                "too_far",
+                "exposed",
                 "cost_share",
                 "served_at",
                 "was_served",

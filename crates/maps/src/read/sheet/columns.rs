@@ -17,6 +17,7 @@ pub const Y: Column = &["y", "northing", "y_coordinate", "gridgb1n"];
 pub const SERVE: Column = &["serve", "bsl_flag"];
 pub const REVENUE: Column = &["revenue"];
 pub const REQUIRED: Column = &["required"];
+pub const PROTECT: Column = &["protect"];
 pub const PREMISES: Column = &["premises", "unit_count"];
 pub const SOURCE: Column = &["source"];
 
@@ -79,12 +80,14 @@ pub struct Form {
 impl Form {
     pub const SITES: Self = Self {
         name: "sites",
-        columns: &[ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, SOURCE],
+        columns: &[ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, PROTECT, SOURCE],
         keys: &[&[LATITUDE, LONGITUDE], &[X, Y], &[SHAPE]],
     };
     pub const TOWNS: Self = Self {
         name: "towns",
-        columns: &[TOWN_ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, SOURCE],
+        columns: &[
+            TOWN_ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, PROTECT, SOURCE,
+        ],
         ..Self::SITES
     };
     pub const ROUTES: Self = Self {

@@ -8,7 +8,6 @@ use crate::http::map_work::{self, Job};
 use crate::http::refusal::{Outcome, bad_input};
 use crate::http::state::{Shared, State};
 use crate::http::watched::plans::{Key, Plans, version};
-use crate::loader::Loaded;
 use crate::lock;
 use crate::turns::Turn;
 use api::ErrorKind;
@@ -188,7 +187,7 @@ pub fn write_plan(
     detail: Detail,
     reply: &mut dyn Write,
 ) -> Done {
-    if let Loaded::Steiner(instance) = &loaded {
+    if let Some(instance) = loaded.file() {
         detail.check(instance).map_err(|error| bad_input(error).0)?;
     }
     let atlas = loaded.atlas(&file).map_err(|failure| ErrorKind::Refused.because(failure))?.in_detail(detail);

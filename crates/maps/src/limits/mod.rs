@@ -1,0 +1,35 @@
+//! The planning rules, which are put on a finished draft: a longest route, and protected sites.
+
+mod lookup;
+mod protection;
+mod routes;
+
+use crate::ImportError;
+use crate::model::draft::Draft;
+use crate::model::legend::Entry;
+use crate::model::limit::Limit;
+
+/// Returns the notes that it adds, which count the sites for which a rule gave way (rule 12).
+pub fn impose(draft: &mut Draft, limit: Option<Limit>) -> Result<Vec<String>, ImportError> {
+    draft.protected.retain(|site| draft.demands.contains_key(site));
+    let notes = match limit {
+        Some(_) if !draft.protected.is_empty() => {
+            return Err(ImportError("--max-route cannot yet be combined with `protect`".into()));
+        }
+        Some(limit) => routes::impose(draft, limit)?,
+        None if draft.protected.is_empty() => Vec::new(),
+        None => protection::impose(draft)?,
+    };
+    draft.legend.extend(notes.iter().cloned().map(Entry::Note));
+    Ok(notes)
+}
+
+/// Gives the sites the terms that the user stated, so that the draft can be changed. Returns the limit that it had.
+pub fn lift(draft: &mut Draft) -> Result<Option<Limit>, ImportError> {
+    let limit = routes::lift(draft)?;
+    draft.legend.retain(|entry| match entry {
+        Entry::Note(note) => !routes::NOTES.iter().chain(&protection::NOTES).any(|own| note.starts_with(own)),
+        _ => !matches!(entry, Entry::MaxRoute(_) | Entry::TooFar(..) | Entry::Exposed(_)),
+    });
+    Ok(limit)
+}

@@ -1,0 +1,111 @@
+//! Protected sites. In a file each edge is a trench of its own, and a bridge of the map is exempt. This makes that true
+//! of the ground, and finds the sites that lie behind such a bridge.
+
+use super::lookup::{bends, count_sites};
+use crate::hashing::HashMap;
+use crate::model::draft::Draft;
+use crate::model::legend::{Entry, Stretch};
+use crate::model::tips;
+use crate::price::role::Role;
+use crate::read::site::Demand;
+use crate::{ImportError, earth};
+use proof::rings::{Point, Trenches};
+use std::collections::BTreeSet;
+
+const RULE: &str = "Protected sites, which have two routes that share no trench";
+const EXPOSED: &str = "Of those, the sites that lie behind the only way in, and are protected up to it";
+/// How its notes begin.
+pub const NOTES: [&str; 2] = [RULE, EXPOSED];
+
+pub fn impose(draft: &mut Draft) -> Result<Vec<String>, ImportError> {
+    if let Some(other) = unsupported(draft) {
+        return Err(ImportError(format!("`protect` cannot yet be combined with {other}")));
+    }
+    if draft.recipe().is_none() {
+        draft.remove_edges(&twins(draft));
+    }
+    let (exposed, side_drops) = bridges(draft)?;
+    draft.remove_edges(&side_drops);
+    let sites =
+        Vec::from_iter(draft.protected.iter().copied().filter(|site| draft.demands[site] != Demand::Root));
+    let rule = format!("{RULE}: {}.", count_sites(draft, &sites));
+    let gave_way = (!exposed.is_empty()).then(|| format!("{EXPOSED}: {}.", count_sites(draft, &exposed)));
+    draft.legend.push(Entry::Exposed(exposed.into_iter().map(|site| site as u32 + 1).collect()));
+    Ok([rule].into_iter().chain(gave_way).collect())
+}
+
+fn unsupported(draft: &Draft) -> Option<&'static str> {
+    let is_built =
+        |entry: &Entry| matches!(entry, Entry::Stretch(Stretch(_, Role::Existing | Role::ExistingDrop, ..)));
+    match draft.recipe().map(|recipe| recipe.rules) {
+        Some(rules) if rules.reach.is_some() => Some("--reach"),
+        Some(rules) if rules.transit => Some("--transit"),
+        // A duct and its road would pass for two trenches.
+        Some(_) if draft.legend.iter().any(is_built) => Some("--existing along roads"),
+        _ => None,
+    }
+}
+
+/// Of routes that take the same course between the same towns, all but the cheapest. A forced one stays.
+fn twins(draft: &Draft) -> BTreeSet<usize> {
+    let (bends, mut cheapest, mut twins) = (bends(draft), HashMap::default(), BTreeSet::new());
+    let forced = |entry: &Entry| if let Entry::Forced(edge, _) = entry { edge.checked_sub(1) } else { None };
+    let forced = BTreeSet::from_iter(draft.legend.iter().filter_map(forced));
+    let rank = |edge: usize| (!forced.contains(&edge), draft.units(&draft.edges[edge].cost), edge);
+    for (edge, mut ends) in draft.edges.iter().map(|edge| edge.ends).enumerate() {
+        let is_bend = |at: &&earth::Position| ends.iter().all(|&end| draft.positions[end] != Some(**at));
+        let course = bends.get(&edge).copied().unwrap_or_default().iter().filter(is_bend);
+        let mut course = Vec::from_iter(course.map(|&at| earth::key(at)));
+        if ends[0] > ends[1] {
+            ends.reverse();
+            course.reverse();
+        }
+        let kept = cheapest.entry((ends, course)).or_insert(edge);
+        if *kept != edge {
+            twins.insert(if rank(edge) < rank(*kept) { std::mem::replace(kept, edge) } else { edge });
+        }
+    }
+    &twins - &forced
+}
+
+/// The protected sites that one cut of the map parts from the rest, in order. Also the drops that would put a site
+/// behind a bridge which another of its drops is not behind.
+fn bridges(draft: &Draft) -> Result<(Vec<usize>, BTreeSet<usize>), ImportError> {
+    let point = |vertex: usize| Point {
+        absence: (draft.demands.get(&vertex) != Some(&Demand::Required)).then_some(0),
+        is_group: draft.groups.contains(&vertex),
+        is_protected: draft.protected.contains(&vertex),
+    };
+    let edges = draft.edges.iter().map(|edge| (edge.ends.map(|end| end as u32), 0)).collect();
+    let roots = Vec::from_iter(draft.those(&Demand::Root).map(|root| root as u32));
+    let map =
+        Trenches::new(edges, (0..draft.positions.len()).map(point).collect(), &roots).map_err(|_| {
+            let or = if draft.recipe().is_some() { "" } else { ", or a protected town that must be served" };
+            ImportError(format!("`protect` needs an exchange{or}: give a site `source` 1"))
+        })?;
+    let (walk, tips) = (map.walk([map.root()], |edge| !map.is_drop(edge)), tips::all(draft));
+    // For each vertex, the far end of the last bridge before it. A drop that several sites share is none.
+    let mut gates = vec![None; draft.positions.len()];
+    for &vertex in &walk.order {
+        let Some(arc) = walk.by[vertex as usize] else { continue };
+        let is_gate = walk.is_bridged(vertex) && !tips.contains_key(&(vertex as usize));
+        gates[vertex as usize] = if is_gate { Some(vertex) } else { gates[map.tail(arc) as usize] };
+    }
+    let before = |gate: u32| gates[map.tail(walk.by[gate as usize]?) as usize];
+    let (mut exposed, mut side_drops) = (Vec::new(), BTreeSet::new());
+    for &site in &draft.protected {
+        let drops = map.arcs_from(site as u32).iter().filter(|_| draft.groups.contains(&site));
+        let drops = drops.filter(|&&arc| walk.has_reached(map.head(arc)));
+        let drops = Vec::from_iter(drops.map(|&arc| (arc as usize / 2, gates[map.head(arc) as usize])));
+        let is_behind = |gate: Option<u32>, other: Option<u32>| {
+            std::iter::successors(Some(gate), |gate| gate.map(before)).skip(1).any(|earlier| earlier == other)
+        };
+        side_drops.extend(
+            drops.iter().filter(|own| drops.iter().any(|other| is_behind(own.1, other.1))).map(|own| own.0),
+        );
+        if gates[site].is_some() || !drops.is_empty() && drops.iter().all(|own| own.1.is_some()) {
+            exposed.push(site);
+        }
+    }
+    Ok((exposed, side_drops))
+}

@@ -1,0 +1,185 @@
+//! A longest route: each edge's length, and what becomes of the sites that are too far.
+
+use super::lookup::{bends, count_sites};
+use crate::hashing::{HashMap, HashSet};
+use crate::model::buildings::Buildings;
+use crate::model::draft::Draft;
+use crate::model::legend::{Entry, Stretch};
+use crate::model::limit::{Fate, Limit, Routes, TooFar};
+use crate::read::site::Demand;
+use crate::{ImportError, earth};
+use rayon::prelude::*;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+const RULE: &str = "No route from an exchange is over";
+const TOO_FAR: &str = "Sites that are too far for that";
+/// How its notes begin.
+pub const NOTES: [&str; 2] = [RULE, TOO_FAR];
+
+pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportError> {
+    if !draft.legend.iter().any(|entry| matches!(entry, Entry::Geographic)) {
+        return Err(ImportError(
+            "--max-route needs an instance that was imported, since only that has lengths".into(),
+        ));
+    } else if draft.those(&Demand::Root).next().is_none() {
+        return Err(ImportError(
+            "--max-route needs an exchange to measure from: give a site `source` 1".into(),
+        ));
+    }
+    let (lengths, most) = (lengths(draft), limit.millimetres());
+    let (shortest, (no_sites, required)) = (shortest_routes(draft, &lengths), special_vertices(draft));
+    let mut allowances = BTreeMap::from_iter(no_sites.iter().map(|&vertex| (vertex, u32::MAX)));
+    let (mut fates, mut stranded) = (BTreeMap::new(), Vec::new());
+    for (&site, demand) in draft.demands.iter().filter(|(site, _)| !no_sites.contains(site)) {
+        let Some(route) = shortest[site].filter(|&route| route > most.into()) else { continue };
+        match (demand, limit.too_far) {
+            (Demand::Prize(_), _) => _ = fates.insert(site, Fate::Forgone),
+            (_, Some(TooFar::Leave)) if !required.contains(&site) => _ = fates.insert(site, Fate::LeftOut),
+            (_, Some(TooFar::Serve)) => {
+                let fault = |_| ImportError(format!("the route to {} is over 3,900 km", draft.name(site)));
+                allowances.insert(site, (route + route / 10).try_into().map_err(fault)?);
+                fates.insert(site, Fate::Served);
+            }
+            _ => stranded.push(site),
+        }
+    }
+    if let Some(longest) = stranded.iter().filter_map(|&site| shortest[site]).max() {
+        let (kind, remedy) = match limit.too_far {
+            Some(_) => ("required sites", "--too-far serve"),
+            None => ("sites", "--too-far serve or --too-far leave"),
+        };
+        return Err(ImportError(format!(
+            "the shortest route to {} is over {} m. There are {} such {kind}, and the furthest needs {} m. \
+             Raise --max-route, add an exchange, or give {remedy}",
+            draft.names(&stranded),
+            limit.metres,
+            count_sites(draft, &stranded),
+            longest.div_ceil(1000)
+        )));
+    }
+    let notes = notes(draft, limit, &fates);
+    draft.demands.retain(|site, _| fates.get(site) != Some(&Fate::LeftOut));
+    if !allowances.is_empty() {
+        bypass(draft, &mut fates);
+    }
+    draft.legend.push(Entry::MaxRoute(limit));
+    draft.legend.extend(fates.into_iter().map(|(site, fate)| Entry::TooFar(site as u32 + 1, fate)));
+    draft.routes = Some(Routes { limit: most, lengths, allowances });
+    Ok(notes)
+}
+
+pub fn lift(draft: &mut Draft) -> Result<Option<Limit>, ImportError> {
+    let (mut limit, mut towns, own) =
+        (None, HashMap::default(), |number: u32| (number as usize).wrapping_sub(1));
+    for entry in &draft.legend {
+        match *entry {
+            Entry::MaxRoute(stated) => limit = Some(stated),
+            Entry::TooFar(site, _) if own(site) >= draft.positions.len() => {}
+            Entry::TooFar(site, Fate::LeftOut) => _ = draft.demands.insert(own(site), Demand::Required),
+            Entry::TooFar(site, Fate::Bypassed(twin)) => _ = towns.insert(own(twin), own(site)),
+            _ => {}
+        }
+    }
+    if draft.routes.take().map(|routes| routes.limit) != limit.map(Limit::millimetres) {
+        return Err(ImportError(
+            "its Routes section was written by hand, and this change would undo that".into(),
+        ));
+    }
+    renumber(draft, &towns);
+    Ok(limit)
+}
+
+fn renumber(draft: &mut Draft, numbers: &HashMap<usize, usize>) {
+    let ends = draft.edges.iter_mut().take_while(|_| !numbers.is_empty()).flat_map(|edge| &mut edge.ends);
+    ends.for_each(|end| *end = *numbers.get(end).unwrap_or(end));
+}
+
+/// Cable that passes through a town serves it, which the limit forbids.
+fn bypass(draft: &mut Draft, fates: &mut BTreeMap<usize, Fate>) {
+    let mut twins = HashMap::default();
+    for (&town, fate) in fates.iter_mut() {
+        if *fate == Fate::Forgone && !draft.groups.contains(&town) {
+            let twin = draft.add_vertex(draft.positions[town]);
+            *fate = Fate::Bypassed(twin as u32 + 1);
+            twins.insert(town, twin);
+        }
+    }
+    renumber(draft, &twins);
+}
+
+fn notes(draft: &Draft, limit: Limit, fates: &BTreeMap<usize, Fate>) -> Vec<String> {
+    let count = |(fate, words): (Fate, &str)| {
+        let sites = Vec::from_iter(fates.iter().filter(|own| *own.1 == fate).map(|own| *own.0));
+        (!sites.is_empty()).then(|| format!("{TOO_FAR}, and {words}: {}.", count_sites(draft, &sites)))
+    };
+    let kinds = [
+        (Fate::Served, "may have 1.1 times their shortest route"),
+        (Fate::LeftOut, "are left out"),
+        (Fate::Forgone, "forgo their revenue"),
+    ];
+    [format!("{RULE} {} m.", limit.metres)].into_iter().chain(kinds.into_iter().filter_map(count)).collect()
+}
+
+/// The terminals that only hold a forced route, and the sites that may not be left out.
+fn special_vertices(draft: &Draft) -> (HashSet<usize>, HashSet<usize>) {
+    let (mut no_sites, mut required) = (HashSet::from_iter(draft.anchor()), HashSet::default());
+    let own = |number: u32| (number as usize).wrapping_sub(1);
+    let ends = |edge: usize| draft.edges.get(edge.wrapping_sub(1)).map(|edge| edge.ends);
+    for entry in &draft.legend {
+        match entry {
+            Entry::Site(site) => required.extend(site.vertex.filter(|_| site.is_required).map(own)),
+            Entry::Required(town) => _ = required.insert(own(*town)),
+            Entry::Held(vertex, None) => _ = no_sites.insert(own(*vertex)),
+            Entry::Forced(edge, _) => required.extend(ends(*edge).into_iter().flatten()),
+            _ => {}
+        }
+    }
+    (no_sites, required)
+}
+
+/// As a plan measures them, and rounded up.
+fn lengths(draft: &Draft) -> Vec<u32> {
+    let (bends, mut buildings) = (bends(draft), Buildings::default());
+    let is_of_roads = draft.legend.iter().any(|entry| entry.site().is_some());
+    let mut is_cable = vec![!is_of_roads; draft.edges.len()];
+    for entry in &draft.legend {
+        match entry {
+            Entry::Site(site) => buildings.add(site),
+            Entry::Stretch(Stretch((first, count), ..)) => {
+                is_cable.iter_mut().skip(first.saturating_sub(1)).take(*count).for_each(|own| *own = true)
+            }
+            _ => {}
+        }
+    }
+    let length = |edge: usize| {
+        let ends = draft.edges[edge].ends;
+        let [from, to] = [draft.positions[ends[0]].filter(|_| is_cable[edge])?, draft.positions[ends[1]]?];
+        let polyline =
+            buildings.polyline(ends[0] as u32 + 1, [from, to], bends.get(&edge).copied().unwrap_or_default());
+        Some((1e3 * earth::length(&polyline)).ceil() as u32)
+    };
+    (0..draft.edges.len()).into_par_iter().map(|edge| length(edge).unwrap_or(0)).collect()
+}
+
+/// From any exchange, through no group.
+fn shortest_routes(draft: &Draft, lengths: &[u32]) -> Vec<Option<u64>> {
+    let both_ways = |(&[a, b], &length): (&[usize; 2], &u32)| {
+        [(a as u32, b as u32, length), (b as u32, a as u32, length)]
+    };
+    let mut arcs = Vec::from_iter(draft.edges.iter().map(|edge| &edge.ends).zip(lengths).flat_map(both_ways));
+    arcs.retain(|arc| !draft.groups.contains(&(arc.0 as usize)));
+    arcs.par_sort_unstable();
+    let mut routes = vec![None; draft.positions.len()];
+    let mut open = BinaryHeap::from_iter(draft.those(&Demand::Root).map(|root| Reverse((0, root as u32))));
+    while let Some(Reverse((route, vertex))) = open.pop() {
+        if routes[vertex as usize].is_none() {
+            routes[vertex as usize] = Some(route);
+            let own =
+                arcs[arcs.partition_point(|arc| arc.0 < vertex)..].iter().take_while(|arc| arc.0 == vertex);
+            let onward = own.filter(|arc| routes[arc.1 as usize].is_none());
+            open.extend(onward.map(|&(_, next, length)| Reverse((route + u64::from(length), next))));
+        }
+    }
+    routes
+}
