@@ -33,6 +33,8 @@ pub(crate) struct Point {
     pub absence: Option<Cost>,
     /// No plan has a shorter route to it.
     pub shortest: u64,
+    /// In a dead end, the one arc that it can be entered by. It is never left by the reverse.
+    only_way: Option<u32>,
 }
 
 pub struct Network {
@@ -47,8 +49,14 @@ pub struct Network {
 impl Network {
     pub(crate) fn new(edges: Vec<Edge>, sites: &Sites, limits: &Limits) -> Checked<Self> {
         ensure!(!sites.roots.is_empty(), "routes have no root to be measured from");
-        let junction =
-            Point { is_root: false, is_group: false, limit: FAR - 1, absence: Some(0), shortest: FAR };
+        let junction = Point {
+            is_root: false,
+            is_group: false,
+            limit: FAR - 1,
+            absence: Some(0),
+            shortest: FAR,
+            only_way: None,
+        };
         let mut points = vec![junction; sites.vertex_count];
         let prized = sites.prizes.iter().map(|(&site, &prize)| (site, Some(prize)));
         for (site, absence) in prized.chain(sites.required.iter().map(|&site| (site, None))) {
@@ -79,7 +87,26 @@ impl Network {
         for (vertex, shortest) in network.distances(|_| true).into_iter().enumerate() {
             network.points[vertex].shortest = shortest;
         }
+        network.find_dead_ends();
         Ok(network)
+    }
+
+    fn find_dead_ends(&mut self) {
+        let mut stack = Vec::from_iter(0..self.points.len() as Vertex);
+        while let Some(vertex) = stack.pop() {
+            let Point { is_group: false, only_way: None, .. } = self.point(vertex) else { continue };
+            let ways = Vec::from_iter(self.all_into(vertex).filter(|&arc| self.is_proper(arc)).take(2));
+            if let [only] = ways[..] {
+                self.points[vertex as usize].only_way = Some(only);
+                stack.push(self.tail(only));
+            }
+        }
+    }
+
+    /// Whether a plan could have it, if there were no limits.
+    fn is_proper(&self, arc: u32) -> bool {
+        let (tail, head) = (self.point(self.tail(arc)), self.point(self.head(arc)));
+        self.tail(arc) != self.head(arc) && !head.is_root && !tail.is_group && tail.only_way != Some(arc ^ 1)
     }
 
     pub(crate) fn tail(&self, arc: u32) -> Vertex {
@@ -106,12 +133,9 @@ impl Network {
 
     /// Those that a plan can enter it by.
     pub(crate) fn arcs_into(&self, vertex: Vertex) -> impl Iterator<Item = u32> {
-        let own = self.point(vertex);
-        self.all_into(vertex).filter(move |&arc| {
-            let tail = self.point(self.tail(arc));
-            let is_proper = self.tail(arc) != vertex && !own.is_root && !tail.is_group;
-            is_proper && tail.shortest + self.length(arc) <= own.limit
-        })
+        let limit = self.point(vertex).limit;
+        let fits = move |arc| self.point(self.tail(arc)).shortest + self.length(arc) <= limit;
+        self.all_into(vertex).filter(move |&arc| self.is_proper(arc) && fits(arc))
     }
 
     /// From the roots, along these edges, through no group and no site that is over its limit. `FAR` for such a site.

@@ -48,7 +48,11 @@ impl Instance {
                 edges,
             }
         });
-        Ok(Self { model: Arc::new(Model { file, network }), first, start })
+        Ok(Self {
+            model: Arc::new(Model { relaxed: areas::Divisible::new(file.clone()), file, network }),
+            first,
+            start,
+        })
     }
 }
 
@@ -111,7 +115,7 @@ impl search::Instance for Instance {
     }
 
     fn runner(&self) -> search::tasks::Runner {
-        self.model.file.runner()
+        self.model.relaxed.runner()
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
@@ -120,7 +124,7 @@ impl search::Instance for Instance {
 
     fn without_proof(&self, plan: &[u8]) -> Option<Vec<u8>> {
         let plan = Blueprint::decode(plan).ok()?;
-        Blueprint { relaxed: self.model.file.without_proof(&plan.relaxed)?, ..plan }.encode().ok()
+        Blueprint { relaxed: self.model.relaxed.without_proof(&plan.relaxed)?, ..plan }.encode().ok()
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {

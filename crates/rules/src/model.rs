@@ -7,6 +7,8 @@ use std::sync::Arc;
 
 pub struct Model {
     pub file: Arc<steiner::Instance>,
+    /// The same without its rule.
+    pub relaxed: areas::Divisible,
     pub network: Network,
 }
 

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 use steiner::format::Routes;
-use steiner::graph::{EdgeId, Graph, capped_sum};
+use steiner::graph::{EdgeId, Graph, Neighbour, capped_sum};
 
 pub type Vertex = u32;
 pub type LinkId = u32;
@@ -75,6 +75,7 @@ impl Network {
         }
         sites.groups.iter().for_each(|&group| points[group as usize].is_group = true);
         let last_edges = find_shortest(graph, routes, &sites.roots, &mut points);
+        let only_ways = only_ways(graph, &sites.roots, &points);
         let order = along_routes(graph, &sites.roots, &last_edges);
         let mut numbers = vec![NONE; points.len()];
         order.iter().zip(0..).for_each(|(&own, number)| numbers[own as usize] = number);
@@ -91,7 +92,11 @@ impl Network {
                 let (from, length) = (&points[next.vertex as usize], routes.lengths[next.edge as usize]);
                 let fits =
                     from.shortest < FAR && from.shortest + i64::from(length) <= points[own as usize].limit;
-                if fits && next.vertex != own && !from.is_group {
+                if fits
+                    && next.vertex != own
+                    && !from.is_group
+                    && only_ways[next.vertex as usize] != next.edge
+                {
                     if next.edge == last_edges[own as usize] {
                         nearest[head as usize] = links.len() as LinkId;
                     }
@@ -220,11 +225,31 @@ fn find_shortest(graph: &Graph, routes: &Routes, roots: &[u32], points: &mut [Po
     last_edges
 }
 
+/// For each vertex of a dead end, the one edge that it can be entered by, and so is never left by.
+fn only_ways(graph: &Graph, roots: &[u32], points: &[Point]) -> Vec<EdgeId> {
+    let mut only_ways = vec![NONE; points.len()];
+    let is_street = |&vertex: &u32| !points[vertex as usize].is_group;
+    let mut stack = Vec::from_iter((0..points.len() as u32).filter(is_street));
+    while let Some(vertex) = stack.pop() {
+        let is_way = |next: &&Neighbour| {
+            next.vertex != vertex && is_street(&next.vertex) && only_ways[next.vertex as usize] != next.edge
+        };
+        let mut ways = graph.neighbours(vertex).iter().filter(is_way);
+        if let (Some(only), None, NONE, Err(_)) =
+            (ways.next(), ways.next(), only_ways[vertex as usize], roots.binary_search(&vertex))
+        {
+            only_ways[vertex as usize] = only.edge;
+            stack.push(only.vertex);
+        }
+    }
+    only_ways
+}
+
 /// The roots, and then all that they reach, depth first.
 fn along_routes(graph: &Graph, roots: &[u32], last_edges: &[EdgeId]) -> Vec<u32> {
     let (mut order, mut stack) = (roots.to_vec(), Vec::new());
     let children = |vertex: u32| {
-        let is_child = move |next: &&steiner::graph::Neighbour| last_edges[next.vertex as usize] == next.edge;
+        let is_child = move |next: &&Neighbour| last_edges[next.vertex as usize] == next.edge;
         graph.neighbours(vertex).iter().filter(is_child).map(|next| next.vertex)
     };
     for &root in roots {

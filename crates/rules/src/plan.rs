@@ -22,7 +22,7 @@ pub struct Plan {
 impl Plan {
     pub fn open(model: Arc<Model>, bytes: &[u8]) -> Result<Self, Failure> {
         let (Blueprint { best, relaxed, stage }, checker) = (Blueprint::decode(bytes)?, model.checker()?);
-        let (network, relaxed) = (&model.network, model.file.open(&relaxed)?);
+        let (network, relaxed) = (&model.network, model.relaxed.open(&relaxed)?);
         let forest = Forest::decode(network, &best.bytes).filter(|forest| forest.cost(network) == best.cost);
         let (forest, floor) =
             (forest.ok_or_else(foreign)?, relaxed.lower_bound(&vec![0; relaxed.parts().len()]));

@@ -7,7 +7,7 @@ use crate::heuristic::{crossover, guide_of_edges};
 use crate::lp::Lp;
 use crate::model::Model;
 use crate::relaxation::Relaxation;
-use crate::root::{Ending, Root};
+use crate::root::{Root, Shift};
 use crate::tuning::DRAFT_WORK;
 use search::{Context, Cost, Failure, Instance as _, Presolved, Receipt, Slice};
 use std::sync::Arc;
@@ -34,7 +34,7 @@ struct Relaxed {
 
 impl Presolver {
     pub fn new(model: Arc<Model>, first: Forest, seed: u64) -> Self {
-        let relaxation = Relaxation { presolver: model.file.presolver(seed), tree: None };
+        let relaxation = Relaxation { presolver: model.relaxed.presolver(seed), tree: None };
         Self { model, seed, best: first, state: State::Relaxing(relaxation) }
     }
 
@@ -56,7 +56,7 @@ impl Presolver {
 
     /// Also returns the edges of its best tree.
     fn open_relaxed(&self, bytes: Vec<u8>) -> Result<(Relaxed, Option<Vec<u32>>), Failure> {
-        let plan = self.model.file.open(&bytes)?;
+        let plan = self.model.relaxed.open(&bytes)?;
         let trees = Vec::from_iter(plan.parts().iter().map(|part| part.first_solution()));
         let tree = plan.assemble(&Vec::from_iter(trees.iter().map(|tree| &tree.bytes[..])));
         let bound = self.model.net(plan.lower_bound(&vec![0; trees.len()]));
@@ -88,10 +88,10 @@ impl Presolver {
         // A draft is as large as the map, and each waits for as long as all before it, within limits.
         let [least, most] = DRAFT_WORK.map(|work| work * threads as u64);
         let (floor, until) = (relaxed.bound, root.work() + root.work().clamp(least, most));
-        let advance = |stop: &_, news: &_| root.advance(model, floor, until, stop, news);
-        let ending = Crew::new(threads)?.attend(context, is_enough, advance)?;
+        let advance = |stop: &_, news: &_| root.advance(&Shift { model, floor, stop, news }, until);
+        let is_over = Crew::new(threads)?.attend(context, is_enough, advance)?;
         self.best = root.best.clone();
-        let is_done = ending == Ending::Over || context.interrupted() && !context.wants_pause();
+        let is_done = is_over || context.interrupted() && !context.wants_pause();
         if !is_done && root.work() < until {
             return Ok(Slice::Paused);
         }

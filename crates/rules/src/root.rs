@@ -2,13 +2,13 @@
 
 use crate::crew::{News, Stop};
 use crate::forest::Forest;
-use crate::heuristic::{improved, repaired};
+use crate::heuristic::{crossover, improved, repaired};
 use crate::lp::Lp;
 use crate::model::Model;
 use crate::network::Network;
 use crate::tuning::{
-    AUDIT_GAIN, FIRST_EPOCH, FIRST_MOVES, HEURISTIC_SHARE, LEAST_CLOSING, MOST_MOVES, MOST_STEPS,
-    WORK_PER_MOVE,
+    AUDIT_GAIN, EXCHANGES_IN_WINDOW, FIRST_EPOCH, FIRST_MOVES, FIRST_STEPS, HEURISTIC_SHARE, IDLE_TURNS,
+    LEAST_CLOSING, MOST_MOVES, MOST_STEPS, RIPE, SETTLED, WARM_ROUNDS, WORK_PER_MOVE,
 };
 use search::{Cost, Failure, Receipt};
 use std::sync::mpsc::Sender;
@@ -21,104 +21,120 @@ pub struct Root {
     /// The plain optimum, until the first turn of the heuristics has followed it.
     pub guide: Option<Vec<f64>>,
     seed: u64,
-    round: u64,
-    turns: u64,
-    heuristic_work: u64,
-    /// The round in which progress is next judged, and the gap when it last was.
-    epoch: (u64, f64),
-    highest: f64,
+    progress: Progress,
 }
 
-#[derive(PartialEq)]
-pub enum Ending {
-    /// It is closed, or has stalled.
-    Over,
-    Unfinished,
+#[derive(Default)]
+struct Progress {
+    rounds: u64,
+    turns: u64,
+    /// The latest that have gained nothing, since the LP has settled.
+    idle_turns: u32,
+    heuristic_work: u64,
+    /// Of the LP's bounds, checked or not.
+    highest: f64,
+    /// The round in which progress was last judged, and the gap then.
+    epoch: Option<(u64, f64)>,
+}
+
+/// What one slice of the root works with.
+pub struct Shift<'a> {
+    pub model: &'a Model,
+    /// The relaxation's bound.
+    pub floor: Cost,
+    pub stop: &'a Stop,
+    pub news: &'a Sender<News>,
 }
 
 impl Root {
     pub fn new(lp: Lp, best: Forest, receipt: Receipt, seed: u64) -> Self {
-        let epoch = (FIRST_EPOCH, f64::INFINITY);
-        Self {
-            lp,
-            best,
-            receipt,
-            guide: None,
-            seed,
-            round: 0,
-            turns: 0,
-            heuristic_work: 0,
-            epoch,
-            highest: 0.0,
-        }
+        Self { lp, best, receipt, guide: None, seed, progress: Progress::default() }
     }
 
     pub fn work(&self) -> u64 {
-        self.lp.work + self.heuristic_work
+        self.lp.work + self.progress.heuristic_work
     }
 
-    /// Until it has done so much work in all. `floor` is the relaxation's bound.
-    pub fn advance(
-        &mut self,
-        model: &Model,
-        floor: Cost,
-        until: u64,
-        stop: &Stop,
-        news: &Sender<News>,
-    ) -> Result<Ending, Failure> {
-        let (network, checker) = (&model.network, model.checker()?);
+    /// Until it has done so much work in all. Returns whether it is closed or has stalled.
+    pub fn advance(&mut self, shift: &Shift, until: u64) -> Result<bool, Failure> {
+        let network = &shift.model.network;
         if let Some(guide) = self.guide.take() {
-            self.improve(network, &guide, floor, stop, news);
+            self.improve(shift, &guide);
         }
-        while !stop.is_set() && self.work() < until {
-            let cost = self.best.cost(network);
-            if floor.max(self.receipt.claim()) >= cost {
-                return Ok(Ending::Over);
+        while self.best.cost(network) > shift.floor.max(self.receipt.claim()) {
+            if shift.stop.is_set() || self.work() >= until {
+                return Ok(false);
             }
-            self.round += 1;
-            self.lp.renew_rows(network, search::mix(self.seed) ^ self.round, stop);
-            self.lp.step(network, (60 + 6 * self.round as u32).min(MOST_STEPS), cost as f64, stop);
-            self.lp.balance *=
-                (self.round as f64 / (self.round + 1) as f64).powf(if self.round > 20 { 0.5 } else { 0.0 });
-            self.highest = self.highest.max(self.lp.bound);
-            let shown = floor.max(self.receipt.claim()) as f64;
-            if self.lp.bound - shown > AUDIT_GAIN * (cost as f64 - shown) || self.lp.may_close(cost) {
-                self.receipt = self.receipt.or_higher(self.lp.audit(network, &checker, &[])?.receipt);
-                _ = news.send(News::Bound(self.receipt.bound_at(checker.root())));
+            let is_settled = self.round(shift)?;
+            let (floor, before) = (shift.floor as f64, self.best.cost(network));
+            let is_ripe = self.progress.highest > floor - RIPE * (before as f64 - floor);
+            if is_settled
+                || is_ripe && (self.progress.heuristic_work as f64) < HEURISTIC_SHARE * self.lp.work as f64
+            {
+                self.improve(shift, &self.lp.values.clone());
+                let is_idle = is_settled && self.best.cost(network) == before;
+                self.progress.idle_turns = if is_idle { self.progress.idle_turns + 1 } else { 0 };
             }
-            // Until then the values say less than the plain optimum did.
-            let is_ripe = self.lp.cost > floor as f64 - (cost - floor) as f64;
-            if is_ripe && (self.heuristic_work as f64) < HEURISTIC_SHARE * self.lp.work as f64 {
-                self.improve(network, &self.lp.values.clone(), floor, stop, news);
-            }
-            if self.round >= self.epoch.0 {
-                let gap = self.best.cost(network) as f64 - self.highest;
-                if gap > (1.0 - LEAST_CLOSING) * self.epoch.1 {
-                    return Ok(Ending::Over);
-                }
-                self.epoch = (self.round + self.round / 2, gap);
+            if !shift.stop.is_set() && (self.progress.idle_turns >= IDLE_TURNS || self.has_stalled(network)) {
+                break;
             }
         }
-        Ok(Ending::Unfinished)
+        Ok(true)
     }
 
-    /// Anneals the guide's own forest and the best, as often as there are threads for.
-    fn improve(&mut self, network: &Network, guide: &[f64], floor: Cost, stop: &Stop, news: &Sender<News>) {
+    /// Returns whether the LP has settled.
+    fn round(&mut self, &Shift { model, floor, stop, news }: &Shift) -> Result<bool, Failure> {
+        let (network, lp, progress) = (&model.network, &mut self.lp, &mut self.progress);
+        let cost = self.best.cost(network);
+        progress.rounds += 1;
+        let added = lp.renew_rows(network, search::mix(self.seed) ^ progress.rounds, stop);
+        lp.step(network, (FIRST_STEPS + 3 * progress.rounds).min(MOST_STEPS) as u32, cost as f64, stop);
+        if progress.rounds > WARM_ROUNDS {
+            lp.cool(progress.rounds as f64 / (progress.rounds + 1) as f64);
+        }
+        tracing::debug!(progress.rounds, added, lp.bound, lp.cost, best = cost, "a round of the root");
+        progress.highest = progress.highest.max(lp.bound);
+        let is_settled = added == 0 && (lp.cost - lp.bound).abs() < SETTLED * (cost as f64 - lp.cost);
+        let shown = floor.max(self.receipt.claim()) as f64;
+        if is_settled || lp.may_close(cost) || lp.bound - shown > AUDIT_GAIN * (cost as f64 - shown) {
+            let checker = model.checker()?;
+            self.receipt = self.receipt.or_higher(lp.audit(network, &checker, &[])?.receipt);
+            _ = news.send(News::Bound(self.receipt.bound_at(checker.root())));
+        }
+        Ok(is_settled)
+    }
+
+    fn has_stalled(&mut self, network: &Network) -> bool {
+        let Progress { rounds, highest, epoch, .. } = &mut self.progress;
+        let gap = self.best.cost(network) as f64 - *highest;
+        let is_due = *rounds >= epoch.map_or(FIRST_EPOCH, |(round, _)| round + round / 2);
+        is_due
+            && epoch.replace((*rounds, gap)).is_some_and(|(_, before)| gap > (1.0 - LEAST_CLOSING) * before)
+    }
+
+    /// Anneals the guide's own forest, and now and then the best, as often as there are threads for.
+    fn improve(&mut self, &Shift { model, floor, stop, news }: &Shift, guide: &[f64]) {
+        let (network, turn) = (&model.network, self.progress.turns);
         let (rounded, before) = (repaired(network, guide, stop), self.best.cost(network));
-        let windows = (network.roots as usize).div_ceil(crate::tuning::EXCHANGES_IN_WINDOW);
+        let best = crossover(network, self.best.clone(), rounded.clone());
+        let windows = (network.roots as usize).div_ceil(EXCHANGES_IN_WINDOW);
         let count =
-            if rounded.cost(network) <= floor { 0 } else { rayon::current_num_threads().div_ceil(windows) };
-        let start = |index: usize| {
-            if (index + self.turns as usize).is_multiple_of(2) { &rounded } else { &self.best }
-        };
-        let starts = Vec::from_iter((0..count).map(start).cloned());
-        self.turns += 1;
-        let best = crate::heuristic::crossover(network, self.best.clone(), rounded.clone());
-        let moves = (FIRST_MOVES * self.turns).min(MOST_MOVES);
+            if best.cost(network) > floor { rayon::current_num_threads().div_ceil(windows) } else { 0 };
+        let start = |index: u64| if (index + turn) % 4 == 3 { &best } else { &rounded };
+        let starts = Vec::from_iter((0..count as u64).map(start).cloned());
+        let moves = (FIRST_MOVES * (turn + 1)).min(MOST_MOVES);
         let (best, tried) =
-            improved(network, (best, &starts), guide, moves, self.seed.wrapping_add(self.turns), stop);
-        self.heuristic_work += WORK_PER_MOVE * (tried + 8 * network.links.len() as u64);
+            improved(network, (best, &starts), guide, moves, self.seed.wrapping_add(turn), stop);
+        self.progress.turns += 1;
+        self.progress.heuristic_work += WORK_PER_MOVE * (tried + 8 * network.links.len() as u64);
         self.best = best;
+        tracing::debug!(
+            turn,
+            tried,
+            rounded = rounded.cost(network),
+            best = self.best.cost(network),
+            "annealed"
+        );
         if self.best.cost(network) < before {
             debug_assert!(self.best.keeps_rule(network));
             _ = news.send(News::Solution(self.best.solution(network)));

@@ -19,6 +19,14 @@ impl Row {
         if matches!(self, Self::Feed(_)) { -1.0 } else { 1.0 }
     }
 
+    /// How many terms it has.
+    pub fn size(&self, network: &Network) -> usize {
+        match self {
+            &Self::Feed(link) => 2 + usize::from(network.link(link).reverse != NONE),
+            Self::Cut { weights, .. } => 1 + weights.len(),
+        }
+    }
+
     #[inline]
     pub fn for_each_term(&self, network: &Network, mut visit: impl FnMut(LinkId, f64)) {
         match self {

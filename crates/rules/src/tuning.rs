@@ -14,12 +14,12 @@ pub const GRAFT_ROUNDS: u32 = 30;
 // Annealing
 
 /// The range of the first temperature, in mean costs of a link of the plan. Crossover keeps what each heat does best.
-pub const HEAT: (f64, f64) = (0.3, 3.0);
+pub const HEAT: (f64, f64) = (0.4, 8.0);
 /// The last temperature, as a share of the first.
-pub const COOLING: f64 = 0.02;
+pub const COOLING: f64 = 0.03;
 pub const STAGES: u64 = 100;
 /// On the edges that the guide uses, in the first half of a run.
-pub const MOST_DISCOUNT: f64 = 0.8;
+pub const DISCOUNTS: Range<f64> = 0.2..0.9;
 /// Sites can change their exchange only within a window, and windows run side by side.
 pub const EXCHANGES_IN_WINDOW: usize = 3;
 /// By so much, the plan and the guide differ on an edge.
@@ -33,7 +33,17 @@ pub const FOCUS_HOPS: Range<u32> = 3..30;
 pub const VIOLATION: f64 = 2e-3;
 /// A route cut is long, and dear to find.
 pub const ROUTE_VIOLATION: f64 = 0.01;
-pub const NESTED_CUTS: usize = 4;
+pub const NESTED_CUTS: usize = 8;
+/// They share one corridor, which is most of the work.
+pub const NESTED_ROUTE_CUTS: usize = 3;
+/// A directed cut must be broken by about so much: at first, and at the least.
+pub const TOLERANCES: (f64, f64) = (0.1, 0.005);
+/// That is halved after a round that adds no more than this share to the rows.
+pub const FEW_NEW_ROWS: f64 = 0.002;
+/// A row with more terms is long. It is added only if a share of its links is in few of the round's other long rows.
+pub const SHORT_ROW: usize = 12;
+pub const FRESH_SHARE: f64 = 0.2;
+pub const OVERLAP: u8 = 5;
 /// Of one flow. Values that are spread so thinly are far from the optimum, and give cuts elsewhere.
 pub const MOST_PATHS: usize = 100;
 /// They share their sources, and run on one thread.
@@ -46,6 +56,8 @@ pub const LATE_SITES: usize = 10;
 pub const SUPPORT: f64 = 0.01;
 /// Cuts with a wide margin, for a site that has no plain one.
 pub const WEIGHTED_TRIES: usize = 2;
+/// Their margins, as powers of two times the limit.
+pub const MARGINS: Range<f64> = -6.0..-1.0;
 /// A site is tried until it has failed this often.
 pub const MOST_HITS: u32 = 5;
 
@@ -53,21 +65,32 @@ pub const MOST_HITS: u32 = 5;
 
 /// A row with no dual and more slack is idle.
 pub const NEARLY_TIGHT: f64 = 0.02;
-/// It is dropped after so many rounds of that.
-pub const IDLE_ROUNDS: u8 = 3;
+/// A short row and a long one are dropped after so many rounds of that. Sooner, the same cuts come back for ever.
+pub const IDLE_ROUNDS: [u8; 2] = [3, 8];
+/// In mean costs of a link of the plan. The duals of route cuts must grow to hundreds of those.
+pub const FIRST_BALANCE: f64 = 6.0;
 /// Less work than this is not worth another thread's waking.
-pub const ENTRIES_IN_SHARD: u32 = 1 << 13;
+pub const LEAST_SHARD: u32 = 1 << 14;
+/// A shard's columns should stay in the nearest caches through its passes.
+pub const MOST_SHARD: u32 = 1 << 15;
+/// So many neighbouring vertices, and their rows, are sorted by size.
+pub const RUN: usize = 1 << 10;
 
 // The root
 
 /// A round has few steps at first, since its rows are far from enough.
-pub const MOST_STEPS: u32 = 400;
+pub const FIRST_STEPS: u64 = 200;
+pub const MOST_STEPS: u64 = 400;
+/// After so many rounds the balance begins to fall.
+pub const WARM_ROUNDS: u64 = 12;
+/// Until its bound is within this share of the gap of the plain optimum, the LP is a worse guide than that.
+pub const RIPE: f64 = 0.1;
 /// The checker sees the duals once they would close this share of the gap.
 pub const AUDIT_GAIN: f64 = 0.02;
 /// Of the LP's work.
 pub const HEURISTIC_SHARE: f64 = 0.5;
 /// A move of the annealing, in entries of the LP.
-pub const WORK_PER_MOVE: u64 = 30;
+pub const WORK_PER_MOVE: u64 = 20;
 /// For each link in focus: while the plain solver still runs, in the first turn after it, and at most.
 pub const QUICK_MOVES: u64 = 50;
 pub const FIRST_MOVES: u64 = 200;
@@ -75,7 +98,11 @@ pub const MOST_MOVES: u64 = 2000;
 /// Progress is judged after so many rounds, and then whenever they have grown by half.
 pub const FIRST_EPOCH: u64 = 40;
 /// The search takes over unless this share of the gap has closed since.
-pub const LEAST_CLOSING: f64 = 0.1;
+pub const LEAST_CLOSING: f64 = 0.05;
+/// The LP has settled once it finds no cut, and its bound and its cost differ by less than this share of the gap.
+pub const SETTLED: f64 = 0.03;
+/// The search then takes over after so many turns of the heuristics in vain.
+pub const IDLE_TURNS: u32 = 2;
 /// The least and the most work between drafts, for each thread: about 5 and 30 seconds.
 pub const DRAFT_WORK: [u64; 2] = [1 << 30, 6 << 30];
 /// The network, the LP with its rows, and a few plans.

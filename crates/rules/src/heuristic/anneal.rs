@@ -7,7 +7,7 @@ use super::windows::Window;
 use crate::crew::Stop;
 use crate::forest::Forest;
 use crate::network::{FAR, LinkId, NONE, Network, Vertex};
-use crate::tuning::{COOLING, HEAT, MOST_DISCOUNT, STAGES};
+use crate::tuning::{COOLING, DISCOUNTS, HEAT, STAGES};
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 
@@ -26,7 +26,7 @@ pub fn anneal(
         (sum.0 + network.link(start.chosen[vertex as usize]).cost as f64, sum.1 + 1.0)
     });
     let heat = cost / count * random.random_range(HEAT.0.ln()..HEAT.1.ln()).exp();
-    let most_discount = random.random_range(0.0..MOST_DISCOUNT);
+    let most_discount = random.random_range(DISCOUNTS);
     let mut state = State::new(network, start, (places, window), guide, random);
     for stage in (0..STAGES).take_while(|_| !stop.is_set()) {
         let done = stage as f64 / STAGES as f64;
@@ -201,6 +201,8 @@ impl<'a> State<'a> {
         let mut route = self.routes[self.network.link(first).tail as usize];
         self.mark += 1;
         self.walk.clear();
+        // Or a walk would seldom pass all the drops and dead ends of a long road.
+        let is_through = self.random.random_bool(0.5);
         loop {
             let (link, point) = (self.network.link(id), self.network.point(self.network.link(id).head));
             self.walk.push(id);
@@ -218,8 +220,12 @@ impl<'a> State<'a> {
             let (mut least, mut next) = (f64::INFINITY, None);
             for &onward in self.network.ways_out(link.head).iter().filter(|&&onward| onward != link.reverse) {
                 let own = self.network.link(onward);
-                if self.places[own.head as usize] == self.name && self.marks[own.head as usize] != self.mark {
-                    let key = self.random.random::<f64>().powi(2) * (own.cost as f64 + 1.0);
+                let is_open =
+                    self.places[own.head as usize] == self.name && self.marks[own.head as usize] != self.mark;
+                let is_blind =
+                    own.reverse == NONE && (self.network.point(own.head).is_group || !self.has(own.head));
+                if is_open && !(is_through && is_blind) {
+                    let key = self.random.random::<f64>().powi(2) * (self.price(onward) + 1.0);
                     (least, next) = if key < least { (key, Some(onward)) } else { (least, next) };
                 }
             }

@@ -1,11 +1,28 @@
 //! Takes the better side of each place where two plans differ (partition crossover: Whitley, Hains and Howe 2009).
 
 use crate::forest::Forest;
-use crate::network::{Network, Vertex};
+use crate::network::{Link, Network, Vertex};
 
 /// Both keep the rule. So does the result, and it costs no more than either.
 pub fn crossover(network: &Network, one: Forest, other: Forest) -> Forest {
-    let mut places = differences(network, &one, &other);
+    let grains = [Grain::Fine, Grain::Coarse, Grain::Fine];
+    let [one, other] = grains.iter().fold([one, other], |pair, &grain| trade(network, pair, grain));
+    std::cmp::min_by_key(one, other, |forest| forest.cost(network))
+}
+
+/// What joins two differences into one place.
+#[derive(Clone, Copy, PartialEq)]
+enum Grain {
+    /// A link that turns round, or leaves a vertex that only one plan has. So the drops along a trunk go by themselves.
+    Fine,
+    /// Any link of either plan.
+    Coarse,
+}
+
+/// Each takes what it can of the other. One place may pay for the length that another needs, and then only the plan
+/// that has both can keep them.
+fn trade(network: &Network, [one, other]: [Forest; 2], grain: Grain) -> [Forest; 2] {
+    let mut places = differences(network, [&one, &other], grain);
     let gain = |place: &Vec<Vertex>| {
         let cost =
             |forest: &Forest, vertex: Vertex| i128::from(network.link(forest.chosen[vertex as usize]).cost);
@@ -14,24 +31,32 @@ pub fn crossover(network: &Network, one: Forest, other: Forest) -> Forest {
     places.sort_by_cached_key(gain);
     let (losses, gains) =
         (places.partition_point(|own| gain(own) < 0), places.partition_point(|own| gain(own) <= 0));
-    // One place may pay for the length that another needs, and then only the plan that has both can keep them.
     let from_other = adopt(network, one.clone(), &other, places[gains..].iter().rev());
     let from_one = adopt(network, other, &one, places[..losses].iter());
-    std::cmp::min_by_key(from_other, from_one, |forest| forest.cost(network))
+    [from_other, from_one]
 }
 
 /// The vertices whose links differ, joined by those links.
-fn differences(network: &Network, one: &Forest, other: &Forest) -> Vec<Vec<Vertex>> {
+fn differences(network: &Network, [one, other]: [&Forest; 2], grain: Grain) -> Vec<Vec<Vertex>> {
     let mut is_open = Vec::from_iter(one.chosen.iter().zip(&other.chosen).map(|(a, b)| a != b));
     let mut places = Vec::new();
     for first in network.vertices() {
         let mut place = Vec::from_iter(std::mem::take(&mut is_open[first as usize]).then_some(first));
         for index in 0.. {
             let Some(&vertex) = place.get(index) else { break };
-            for forest in [one, other] {
-                let parent =
-                    forest.has(network, vertex).then(|| network.link(forest.chosen[vertex as usize]).tail);
-                let next = parent.into_iter().chain(forest.children(network, vertex));
+            for (forest, rival) in [(one, other), (other, one)] {
+                let link_into = |vertex: Vertex| network.link(forest.chosen[vertex as usize]);
+                let joins = |link: &&Link| {
+                    grain == Grain::Coarse
+                        || !rival.has(network, link.tail)
+                        || rival.chosen[link.tail as usize] == link.reverse
+                };
+                let links = forest
+                    .has(network, vertex)
+                    .then_some(vertex)
+                    .into_iter()
+                    .chain(forest.children(network, vertex));
+                let next = links.map(link_into).filter(joins).map(|link| link.tail ^ link.head ^ vertex);
                 place.extend(next.filter(|&next| std::mem::take(&mut is_open[next as usize])));
             }
         }

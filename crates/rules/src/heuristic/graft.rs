@@ -31,7 +31,7 @@ pub fn graft(network: &Network, mut forest: Forest, guide: &[f64], stop: &Stop) 
         let priced = |&price: &f64| cheapest_routes(network, &forest, guide, price * cost / length);
         let choices: Vec<_> = PRICES_OF_LENGTH.par_iter().filter(|_| !is_hasty).map(priced).collect();
         // One new route often mends many sites, so each exchange gets few at first.
-        let mut quotas = vec![if is_hasty { usize::MAX } else { 1 << (round / 3) }; network.roots as usize];
+        let mut quotas = vec![if is_hasty { usize::MAX } else { 1 << (round / 2) }; network.roots as usize];
         for site in late {
             let (route, root) = routes[site as usize];
             let limit = network.point(site).limit;

@@ -10,19 +10,22 @@ use rand::seq::SliceRandom;
 use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
 
-/// A link with less room is full.
-const TRICKLE: f64 = VIOLATION;
-const NEARLY_ALL: f64 = 1.0 - 2.5 * TRICKLE;
-
-pub fn separate(network: &Network, values: &[f64], seed: u64, stop: &Stop) -> (Vec<Row>, u64) {
-    let is_joined = joined(network, values);
+/// It passes over cuts that are broken by less than about the `tolerance`.
+pub fn separate(
+    network: &Network,
+    values: &[f64],
+    tolerance: f64,
+    seed: u64,
+    stop: &Stop,
+) -> (Vec<Row>, u64) {
+    let is_joined = joined(network, values, tolerance);
     let demand = |site: Vertex| 1.0 - values[network.absence(site) as usize];
     let mut sites = Vec::from_iter(
-        network.sites().filter(|&site| !is_joined[site as usize] && demand(site) > 10.0 * TRICKLE),
+        network.sites().filter(|&site| !is_joined[site as usize] && demand(site) > 2.0 * tolerance),
     );
     let batches = sites.par_chunks_mut(SITES_IN_BATCH).with_max_len(1).map(|sites| {
         sites.shuffle(&mut Pcg64Mcg::seed_from_u64(seed ^ u64::from(sites[0])));
-        let mut flows = Flows::new(network, values, &is_joined);
+        let mut flows = Flows::new(network, values, &is_joined, tolerance);
         sites.iter().take_while(|_| !stop.is_set()).for_each(|&site| flows.serve(site, demand(site)));
         (flows.rows, flows.work)
     });
@@ -31,12 +34,12 @@ pub fn separate(network: &Network, values: &[f64], seed: u64, stop: &Stop) -> (V
 }
 
 /// By whole links.
-fn joined(network: &Network, values: &[f64]) -> Vec<bool> {
+fn joined(network: &Network, values: &[f64], tolerance: f64) -> Vec<bool> {
     let mut is_joined = vec![false; network.points.len()];
     let mut stack = Vec::from_iter(0..network.roots);
     while let Some(vertex) = stack.pop() {
         is_joined[vertex as usize] = true;
-        let whole = network.ways_out(vertex).iter().filter(|&&link| values[link as usize] > NEARLY_ALL);
+        let whole = network.ways_out(vertex).iter().filter(|&&link| values[link as usize] > 1.0 - tolerance);
         stack.extend(whole.map(|&link| network.link(link).head).filter(|&head| !is_joined[head as usize]));
     }
     is_joined
@@ -46,6 +49,7 @@ struct Flows<'a> {
     network: &'a Network,
     values: &'a [f64],
     is_joined: &'a [bool],
+    tolerance: f64,
     has_passed: Vec<bool>,
     /// A link of a cut that was found has 1 less, so that the next cut lies beyond it.
     flows: Vec<f64>,
@@ -60,12 +64,13 @@ struct Flows<'a> {
 }
 
 impl<'a> Flows<'a> {
-    fn new(network: &'a Network, values: &'a [f64], is_joined: &'a [bool]) -> Self {
+    fn new(network: &'a Network, values: &'a [f64], is_joined: &'a [bool], tolerance: f64) -> Self {
         let count = network.points.len();
         Self {
             network,
             values,
             is_joined,
+            tolerance,
             has_passed: vec![false; count],
             flows: vec![0.0; values.len()],
             touched: Vec::new(),
@@ -80,9 +85,8 @@ impl<'a> Flows<'a> {
 
     fn serve(&mut self, site: Vertex, demand: f64) {
         let (mut lack, mut cuts) = (demand, 0);
-        let nested = NESTED_CUTS;
         for _ in 0..MOST_PATHS {
-            if lack < 1.0 - NEARLY_ALL || cuts == nested || self.has_passed[site as usize] {
+            if lack < self.tolerance || cuts == NESTED_CUTS || self.has_passed[site as usize] {
                 break;
             }
             match self.search(site) {
@@ -92,7 +96,7 @@ impl<'a> Flows<'a> {
             }
         }
         for link in self.touched.drain(..) {
-            if std::mem::take(&mut self.flows[link as usize]) > NEARLY_ALL {
+            if std::mem::take(&mut self.flows[link as usize]) > 1.0 - self.tolerance {
                 self.has_passed[self.network.link(link).tail as usize] = true;
             }
         }
@@ -101,11 +105,13 @@ impl<'a> Flows<'a> {
             let feeding = self.network.ways_in(site).filter(|&link| self.values[link as usize] > 0.5);
             feeding.for_each(|link| self.has_passed[self.network.link(link).tail as usize] = true);
         }
-        self.has_passed[site as usize] |= demand > NEARLY_ALL;
+        self.has_passed[site as usize] |= demand > 1.0 - self.tolerance;
     }
 
     /// Breadth first, to a source. With none, `reached` is the site's side of a cut.
     fn search(&mut self, site: Vertex) -> Option<Vertex> {
+        // A link with less room is full.
+        let trickle = self.tolerance / 4.0;
         self.mark += 1;
         self.marks[site as usize] = self.mark;
         self.reached.clear();
@@ -115,9 +121,9 @@ impl<'a> Flows<'a> {
             let forwards = self
                 .network
                 .ways_in(vertex)
-                .filter(|&link| self.values[link as usize] - self.flows[link as usize] > TRICKLE);
+                .filter(|&link| self.values[link as usize] - self.flows[link as usize] > trickle);
             let backwards =
-                self.network.ways_out(vertex).iter().filter(|&&link| self.flows[link as usize] > TRICKLE);
+                self.network.ways_out(vertex).iter().filter(|&&link| self.flows[link as usize] > trickle);
             let steps = (forwards.map(|link| (link, self.network.link(link).tail)))
                 .chain(backwards.map(|&link| (link, self.network.link(link).head)));
             self.work += 6;

@@ -1,13 +1,16 @@
 //! Route cuts: chooses the sites that the LP seems to serve too late, and tries a few cuts for each.
 
-use super::corridor::Corridor;
+use super::corridor::{Corridor, Lane};
 use crate::crew::Stop;
 use crate::network::{FAR, LinkId, NONE, Network, Vertex};
 use crate::row::Row;
-use crate::tuning::{LATE_SITES, MOST_HITS, ROUTE_VIOLATION, SUPPORT, THRESHOLDS, WEIGHTED_TRIES};
+use crate::tuning::{
+    LATE_SITES, MARGINS, MOST_HITS, NESTED_ROUTE_CUTS, ROUTE_VIOLATION, SUPPORT, THRESHOLDS, WEIGHTED_TRIES,
+};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -37,16 +40,14 @@ pub fn separate(
     });
     let mut sites: Vec<_> = late.collect();
     sites.extend(first(hits.0.keys().map(|&site| draw(site, known(site))).collect()));
-    let tries =
-        sites.par_iter().with_max_len(1).enumerate().filter(|_| !stop.is_set()).map(|(index, &site)| {
-            let (mut random, mut work) = (Pcg64Mcg::seed_from_u64(search::mix(seed) ^ index as u64), 0);
-            (site, find_cut(network, values, site, &mut random, &mut work), work)
-        });
+    let tries = sites.par_iter().with_max_len(1).enumerate().filter(|_| !stop.is_set());
+    let tries = tries
+        .map(|(index, &site)| (site, find_cuts(network, values, site, search::mix(seed) ^ index as u64)));
     let (mut rows, mut all_work) = (Vec::new(), (8 * THRESHOLDS.len() * network.points.len()) as u64);
-    for (site, row, work) in tries.collect::<Vec<_>>() {
+    for (site, (cuts, work)) in tries.collect::<Vec<_>>() {
         let count = hits.0.entry(site).or_default();
-        *count = if row.is_some() { MOST_HITS.min(*count + 1) } else { count.saturating_sub(1) };
-        rows.extend(row);
+        *count = if cuts.is_empty() { count.saturating_sub(1) } else { MOST_HITS.min(*count + 1) };
+        rows.extend(cuts);
         all_work += work;
     }
     hits.0.retain(|_, count| *count > 0);
@@ -85,38 +86,59 @@ fn late_sites(network: &Network, values: &[f64], threshold: f64) -> Vec<(Vertex,
     sites
 }
 
-/// Each try is made on the links in use first, which are few.
-fn find_cut(
-    network: &Network,
-    values: &[f64],
+/// A plain cut if there is one, and then those behind it. Otherwise one with a wide margin.
+fn find_cuts(network: &Network, values: &[f64], site: Vertex, seed: u64) -> (Vec<Row>, u64) {
+    let mut search = Search { network, site, whole: None, random: Pcg64Mcg::seed_from_u64(seed), work: 0 };
+    let (mut values, mut cuts) = (Cow::Borrowed(values), Vec::new());
+    while cuts.len() < NESTED_ROUTE_CUTS
+        && let Some(weights) = search.cut(&values, 1)
+    {
+        weights.iter().for_each(|&(link, _)| values.to_mut()[link as usize] = 1.0);
+        cuts.push(Row::Cut { site, margin: 1, weights });
+    }
+    for _ in 0..WEIGHTED_TRIES {
+        if cuts.is_empty() {
+            let share = search.random.random_range(MARGINS).exp2();
+            let margin = ((share * network.point(site).limit as f64) as u32).max(1);
+            cuts.extend(search.cut(&values, margin).map(|weights| Row::Cut { site, margin, weights }));
+        }
+    }
+    (cuts, search.work)
+}
+
+struct Search<'a> {
+    network: &'a Network,
     site: Vertex,
-    random: &mut Pcg64Mcg,
-    work: &mut u64,
-) -> Option<Row> {
-    let most = 1.0 - ROUTE_VIOLATION - values[network.absence(site) as usize];
-    let mut support = Corridor::new(network, site, |link| values[link as usize] > SUPPORT);
-    let mut whole = None;
-    let tries = WEIGHTED_TRIES;
-    (0..=tries).filter(|_| most > 0.0).find_map(|attempt| {
-        let share = if attempt == 0 { 0.0 } else { random.random_range(-6.0..-1.0f64).exp2() };
-        let margin = ((share * network.point(site).limit as f64) as u32).max(1);
-        let (noise, salt) =
-            (f64::from(random.random_range(0..3 - u8::from(attempt > 0))), random.random::<u64>());
-        // The most used come first, and of the idle ones the cheapest.
-        let rank = |link: LinkId| {
-            let luck = (search::mix(salt ^ u64::from(link)) >> 40) as f64 / f64::from(1 << 24);
-            match values[link as usize] {
-                used if used > SUPPORT => (0, !((used * (1.0 + noise * luck)) as f32).to_bits()),
-                used if used > 1e-4 => (1, !(used as f32).to_bits()),
-                _ => (2, ((network.link(link).cost as f64 * (0.125 + luck)) as f32).to_bits()),
+    whole: Option<Corridor>,
+    random: Pcg64Mcg,
+    work: u64,
+}
+
+impl Search<'_> {
+    /// It is tried on the links in use first, which are few.
+    fn cut(&mut self, values: &[f64], margin: u32) -> Option<Vec<(LinkId, u32)>> {
+        let Self { network, site, .. } = *self;
+        let most = Some(1.0 - ROUTE_VIOLATION - values[network.absence(site) as usize])
+            .filter(|&most| most > 0.0)?;
+        let (noise, salt, may_turn): (u8, u64, bool) =
+            (self.random.random_range(0..3), self.random.random(), self.random.random());
+        // The most used come first, and of the idle ones the cheapest. To turn a laid edge round costs nothing.
+        let rank = |lane: &Lane| {
+            let link = network.link(lane.link);
+            let luck = (search::mix(salt ^ u64::from(lane.link)) >> 40) as f64 / f64::from(1 << 24);
+            let turns = may_turn && values.get(link.reverse as usize).is_some_and(|&back| back > 0.5);
+            match values[lane.link as usize] {
+                used if used > SUPPORT => (0, !((used * (1.0 + f64::from(noise) * luck)) as f32).to_bits()),
+                used if used > SUPPORT * SUPPORT => (1, !(used as f32).to_bits()),
+                _ => (3 - u8::from(turns), ((link.cost as f64 * (0.125 + luck)) as f32).to_bits()),
             }
         };
-        support.lanes.sort_by_cached_key(|lane| rank(lane.link));
-        *work += 20 * support.lanes.len() as u64;
-        support.cut(margin, values, most, work)?;
-        let whole = whole.get_or_insert_with(|| Corridor::new(network, site, |_| true));
-        whole.lanes.sort_by_cached_key(|lane| rank(lane.link));
-        *work += 40 * whole.lanes.len() as u64;
-        Some(Row::Cut { site, margin, weights: whole.cut(margin, values, most, work)? })
-    })
+        let mut cut = |corridor: &mut Corridor| {
+            corridor.lanes.sort_by_cached_key(rank);
+            self.work += 20 * corridor.lanes.len() as u64;
+            corridor.cut(margin, values, most, &mut self.work)
+        };
+        cut(&mut Corridor::new(network, site, |link| values[link as usize] > SUPPORT))?;
+        cut(self.whole.get_or_insert_with(|| Corridor::new(network, site, |_| true)))
+    }
 }
