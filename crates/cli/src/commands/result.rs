@@ -36,6 +36,9 @@ pub struct Args {
 
 pub fn run(mut args: Args) -> anyhow::Result<Exit> {
     args.remote.without_quorum = args.accepts_two_sites;
+    if args.plan_files.are_wanted() {
+        peer::Allocator::suit_maps();
+    }
     output::ensure_usable(args.plan_files.paths().chain(&args.certificate), &[&args.remote.client])?;
     let (answer, atlas) = args.remote.session(async |session| {
         let job = session.find(&args.job).await?;
