@@ -101,17 +101,14 @@ pub fn statuses(
 /// is now, and whether it is still there. Returns a note of how many copies were taken out for that.
 pub fn prefer_layers(files: &mut [Cables], statuses: &mut [Vec<Status>]) -> Result<Option<String>, Crowded> {
     let is_drop = |fields: &Fields| fields.text(CLASS).is_some_and(|class| is_same_word(&class, DROP));
-    let (mut lines, mut has_copies) = ([Vec::new(), Vec::new()], false);
-    for (geometry, cable) in files.iter().flatten() {
-        let fields = cable.attributes.fields();
-        has_copies |= is_borrowed(&fields);
-        if !is_of_plan(&fields) {
-            lines[usize::from(is_drop(&fields))].extend(geometry.parts.iter().map(Vec::as_slice));
-        }
-    }
-    if !has_copies {
+    let all = || files.par_iter().flatten().map(|(geometry, cable)| (geometry, cable.attributes.fields()));
+    if !all().any(|(_, fields)| is_borrowed(&fields)) {
         return Ok(None);
     }
+    let lines = [false, true].map(|of_drops| {
+        let own = all().filter(|(_, fields)| !is_of_plan(fields) && is_drop(fields) == of_drops);
+        Vec::from_par_iter(own.flat_map_iter(|(geometry, _)| geometry.parts.iter().map(Vec::as_slice)))
+    });
     let (layers, mut count) = (lines.map(|own| Cover::new(own.into_iter())), 0);
     for (cables, statuses) in files.iter_mut().zip(statuses) {
         for ((geometry, cable), status) in std::mem::take(cables).into_iter().zip(std::mem::take(statuses)) {

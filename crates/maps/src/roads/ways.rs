@@ -6,7 +6,7 @@ use crate::earth::{self, Position};
 use crate::error::{first_few, quote};
 use crate::hashing::{HashSet, Hasher};
 use crate::join::Line;
-use crate::parallel::drop_aside;
+use crate::parallel::{drop_aside, in_order};
 use crate::price::avoid::Areas;
 use crate::price::barriers::Barrier;
 use crate::price::role::Role;
@@ -186,7 +186,7 @@ impl Ways {
         report: &mut Report,
     ) -> Result<(), &'static str> {
         let (before, mut has_any, mut words) = (self.ways.len(), false, HashSet::default());
-        for ((geometry, feature), status) in cables.into_iter().zip(statuses) {
+        let priced = |&((geometry, feature), status): &(&(Geometry, Feature), &Status)| {
             let (name, mut fields) = (feature.name(Purpose::Cables), feature.attributes.fields());
             let class = fields.text(CLASS).unwrap_or_else(|| EXISTING.into());
             let (role, class) = if is_same_word(&class, DROP) {
@@ -194,33 +194,48 @@ impl Ways {
             } else {
                 (Role::Existing, class)
             };
-            let at = Some(geometry.parts[0][0]);
-            match status {
-                Status::Absent(reasons) => {
-                    let mut reasons = reasons.iter();
-                    if let Some((key, value)) =
-                        reasons.find(|own| !tariffs.asks_for(role, &class, &fields, (&own.0, &own.1)))
-                    {
-                        report.add(Kind::UnbuiltCable, &name, unnamed(key, value), at);
-                        continue;
-                    }
-                }
-                Status::Assumed((key, value)) if words.insert(value.clone()) => {
-                    let detail =
-                        format!("{} counts as built, here and elsewhere", quote(&format!("{key}={value}")));
-                    report.add(Kind::UnknownStatus, &name, detail, at);
-                }
-                _ => {}
+            let (at, mut report) = (Some(geometry.parts[0][0]), Report::default());
+            if let Status::Absent(reasons) = status
+                && let Some((key, value)) =
+                    reasons.iter().find(|own| !tariffs.asks_for(role, &class, &fields, (&own.0, &own.1)))
+            {
+                report.add(Kind::UnbuiltCable, &name, unnamed(key, value), at);
+                return (false, None, report);
             }
-            has_any = true;
             strip_plan(&mut fields);
-            let price = tariffs.of_existing(&fields);
-            let Some(price) = price.reported(&class, &name, at, &mut HashSet::default(), report) else {
-                continue;
-            };
-            let (polylines, level) = (tidy(geometry.parts, &name, report), Level::of(&fields));
-            self.add(Way { name, role, class, price, level, attributes: fields.into() }, polylines, |_| true);
+            let price = tariffs.of_existing(&fields).reported(
+                &class,
+                &name,
+                at,
+                &mut HashSet::default(),
+                &mut report,
+            );
+            let way = price.map(|price| {
+                let (polylines, level) =
+                    (tidy(geometry.parts.clone(), &name, &mut report), Level::of(&fields));
+                (Way { name, role, class, price, level, attributes: fields.into() }, polylines)
+            });
+            (true, way, report)
+        };
+        let all = Vec::from_iter(cables.iter().zip(&statuses));
+        for (((geometry, feature), status), (is_built, way, own)) in all.iter().zip(in_order(&all, priced)) {
+            if let Status::Assumed((key, value)) = status
+                && words.insert(value)
+            {
+                let detail =
+                    format!("{} counts as built, here and elsewhere", quote(&format!("{key}={value}")));
+                report.add(
+                    Kind::UnknownStatus,
+                    &feature.name(Purpose::Cables),
+                    detail,
+                    Some(geometry.parts[0][0]),
+                );
+            }
+            report.append(own);
+            has_any |= is_built;
+            way.into_iter().for_each(|(way, polylines)| self.add(way, polylines, |_| true));
         }
+        drop_aside(cables);
         if has_any && self.ways.len() == before { Err("the tariffs forbid existing cable") } else { Ok(()) }
     }
 

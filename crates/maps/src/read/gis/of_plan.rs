@@ -1,6 +1,6 @@
 //! A plan's own features, when it is read again as roads, sites or existing cable.
 
-use super::attributes::Fields;
+use super::attributes::{Fields, is_same_word};
 use super::unused_duct;
 
 /// Marks existing cable that an earlier plan dug, so that no rent is due on it.
@@ -87,7 +87,7 @@ pub fn strip_plan(fields: &mut Fields) {
             ],
             _ => &[],
         };
-        OF_ALL.iter().chain(of_tree).for_each(|name| fields.remove(name));
+        fields.retain(|own| !OF_ALL.iter().chain(of_tree).any(|name| is_same_word(own, name)));
         // A tariff may ask for these. The longer name stays too, since it may have been the road's own.
         let is_ours = |name: &&str| {
             OF_ALL

@@ -2,6 +2,7 @@
 //! layer's columns are.
 
 use super::progress::{self, NEW, is_planned_by_us, was_there};
+use crate::parallel::in_order;
 use crate::read::gis::{Fields, Geometry, PREMISES_BEYOND};
 use crate::read::kinds::{Setting, Sieve, Status, with_folders};
 use crate::read::schema::OURS;
@@ -27,12 +28,18 @@ pub fn of_cables<'a, T: Sync>(
 ) -> Result<Vec<Status>, ImportError> {
     let (mut has_status, mut has_emptied, mut has_finished) = (false, false, false);
     let is_emptied = |own: &Fields| own.text(&[STATUS]).is_none() && own.text(PREMISES_BEYOND).is_some();
-    for fields in all.iter().map(|own| cable(own).fields).filter(is_planned_by_us) {
+    let signs = |own: &'a T| {
+        let fields = Some(cable(own).fields).filter(is_planned_by_us)?;
+        let status = fields.cell(STATUS);
+        let is_finished =
+            status.as_ref().is_some_and(|own| own != NEW && !was_there(&fields) && !OURS.is_unbuilt(own));
+        Some([status.is_some(), is_emptied(&fields), is_finished])
+    };
+    for [is_stated, is_emptied, is_finished] in in_order(all, signs).flatten() {
         budget.go_on()?;
-        let status = fields.text(&[STATUS]);
-        has_status |= status.is_some();
-        has_emptied |= is_emptied(&fields);
-        has_finished |= status.is_some_and(|own| own != NEW && !was_there(&fields) && !OURS.is_unbuilt(&own));
+        has_status |= is_stated;
+        has_emptied |= is_emptied;
+        has_finished |= is_finished;
     }
     // A plan gives each cable a status, so whoever rubbed out some meant something by it. Beside `built`, its own `new`
     // may mean that it is not.
@@ -55,7 +62,7 @@ pub fn of_cables<'a, T: Sync>(
     let status = |own: &'a T| {
         let judged = columns(own).map(|own| (&of_layer, own)).or_else(|| Some((&of_plan, notes(own)?)));
         let status = judged.map(|(sieve, fields)| sieve.status(|heading| fields.text(&[heading])));
-        budget.go_on().map(|()| status.unwrap_or(Status::There))
+        Ok::<_, ImportError>(status.unwrap_or(Status::There))
     };
-    all.iter().map(status).collect()
+    budget.map(all, status).collect()
 }
