@@ -17,7 +17,7 @@ def test_the_page_asks_what_becomes_of_a_far_site_and_colours_by_route(page):
     expect(page.locator("#upload-error")).to_contain_text("choose what is to be done under “Sites that are too far”")
     page.select_option("#upload [name=too_far]", "leave")
     page.click("[name=start]")
-    expect(page.locator("#map-caption")).to_contain_text("3 of 4 towns served")
+    expect(page.locator("#map-caption")).to_contain_text("2 of 3 towns served")
     page.select_option("#colouring", "route")
     expect(page.locator("#map-key span")).to_have_text(["Not served", "Exchange", "Served"])
     page.click("#run-again")
