@@ -3,6 +3,7 @@
 
 use super::lookup::{bends, count_sites};
 use crate::hashing::HashMap;
+use crate::join::TOUCH_METRES;
 use crate::model::draft::Draft;
 use crate::model::legend::{Entry, Stretch};
 use crate::model::tips;
@@ -23,6 +24,8 @@ pub fn impose(draft: &mut Draft) -> Result<Vec<String>, ImportError> {
     }
     if draft.recipe().is_none() {
         draft.remove_edges(&twins(draft));
+    } else {
+        seats(draft).into_iter().for_each(|ends| draft.add_edge(ends, 0));
     }
     let (exposed, side_drops) = bridges(draft)?;
     draft.remove_edges(&side_drops);
@@ -44,6 +47,18 @@ fn unsupported(draft: &Draft) -> Option<&'static str> {
         Some(_) if draft.legend.iter().any(is_built) => Some("--existing along roads"),
         _ => None,
     }
+}
+
+/// The lone edges that only say that an exchange stands on a road. No cut can part those, so each is to be there twice.
+fn seats(draft: &Draft) -> Vec<[usize; 2]> {
+    let is_seat = |&[site, foot]: &[usize; 2]| {
+        let places = draft.positions[site].zip(draft.positions[foot]);
+        draft.demands.get(&site) == Some(&Demand::Root)
+            && places.is_some_and(|(own, its)| earth::is_within(own, its, TOUCH_METRES))
+    };
+    let mut all = Vec::from_iter(draft.edges.iter().map(|edge| edge.ends).filter(is_seat));
+    all.sort_unstable();
+    all.chunk_by(|one, other| one == other).filter(|alike| alike.len() == 1).map(|alike| alike[0]).collect()
 }
 
 /// Of routes that take the same course between the same towns, all but the cheapest. A forced one stays.

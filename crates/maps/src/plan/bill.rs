@@ -1,7 +1,7 @@
 //! The bill of materials: metres times the rate for each row of tariffs, new and existing. What is spent is kept apart from
 //! revenue. It is added up from a plan's rows, so that anyone can do the same.
 
-use super::columns::{WAS_SERVED, fee, to_centimetres};
+use super::columns::{TOO_FAR, WAS_SERVED, fee, to_centimetres};
 use super::items::{Item, Subtotal, amount};
 use crate::amounts::{decimal, float};
 use crate::hashing::Hasher;
@@ -49,6 +49,8 @@ pub struct Bill {
     /// All that went in, but for exchanges, and towns that are only there to be passed through.
     pub(super) wanted: Count,
     left_out: Count,
+    /// Optional sites that no route within the limit leads to, whatever they would pay.
+    too_far: Count,
     exchanges: usize,
     /// Those of the total that an earlier plan served. This one does not win them again.
     pub(super) earlier: Takings,
@@ -106,6 +108,7 @@ struct Customer {
     status: Option<&'static str>,
     count: Count,
     was_served: bool,
+    is_too_far: bool,
     fee: Option<Amount>,
     revenue: Option<Amount>,
     account: Account,
@@ -143,6 +146,7 @@ impl Customer {
                 .find(|&own| status.as_deref() == Some(own)),
             count: Count { sites: usize::from(site.flag("source") != Some(true)), premises: premises(site) },
             was_served: site.flag(WAS_SERVED) == Some(true),
+            is_too_far: site.flag(TOO_FAR) == Some(true),
             fee: fee(site),
             revenue: amount(site, "revenue"),
             account: Account::of(site),
@@ -205,7 +209,10 @@ impl Bill {
             .for_each(|(phase, own)| self.by_phase.entry(phase).or_default().spent.add_all(&own));
     }
 
-    fn add_site(&mut self, Customer { status, count, was_served, fee, revenue, account }: Customer) {
+    fn add_site(
+        &mut self,
+        Customer { status, count, was_served, is_too_far, fee, revenue, account }: Customer,
+    ) {
         self.wanted.add(count);
         self.exchanges += 1 - count.sites;
         let takings = match status {
@@ -220,7 +227,10 @@ impl Bill {
                 self.spend(account, &fee.unwrap_or_default(), count);
                 &mut self.won
             }
-            Some(DOES_NOT_PAY) => &mut self.forgone,
+            Some(DOES_NOT_PAY) => {
+                self.too_far.add(if is_too_far { count } else { Count::default() });
+                &mut self.forgone
+            }
             Some(LEFT_OUT) => return self.left_out.add(count),
             Some(UNPLANNED) => {
                 // A GIS may have saved the plan without its head.
@@ -276,9 +286,10 @@ impl Bill {
 
     /// Every site that went in is counted.
     pub fn tally(&self) -> String {
-        let (Self { wanted, left_out, .. }, served) = (self, self.total.served);
-        let unpaying = wanted.sites - served.sites - left_out.sites;
-        let others = [(unpaying, "not paying"), (left_out.sites, "left out")].into_iter();
+        let (Self { wanted, left_out, too_far, .. }, served) = (self, self.total.served);
+        let unpaying = wanted.sites - served.sites - left_out.sites - too_far.sites;
+        let others =
+            [(unpaying, "not paying"), (too_far.sites, "too far"), (left_out.sites, "left out")].into_iter();
         let others =
             others.filter(|&(count, _)| count > 0).map(|(count, words)| format!(", {count} {words}"));
         let exchanges = match self.exchanges {

@@ -30,6 +30,7 @@ mod places;
 mod plans;
 mod progress;
 mod properties;
+mod protection;
 mod published;
 mod questions;
 mod readers;
