@@ -21,6 +21,7 @@ export const LOOKS = {
 
 const SITE_STATUSES = {
   does_not_pay: "not served, as it does not pay",
+  too_far: "not served",
   left_out: "left out",
 };
 
@@ -39,9 +40,6 @@ function asTexts(properties) {
   return Object.fromEntries(Object.entries(properties).map(asText));
 }
 
-/** An optional site that is too far is unserved, whatever it would pay. */
-const statusOf = ({ status, too_far }) => (too_far && status === "does_not_pay" ? "not served" : SITE_STATUSES[status]);
-
 export const costPerPremise = ({ cost_share, premises, source }) =>
   cost_share != null && premises > 0 && source !== true ? cost_share / premises : null;
 
@@ -51,7 +49,7 @@ export function describe(properties) {
   if (!facts.kind) return `${facts.feature}: ${facts.detail}`;
   if (facts.kind !== "cable") {
     const revenue = facts.revenue != null && `revenue ${amount(facts.revenue)}`;
-    return join(facts.name, facts.site && facts.site !== facts.name && `id ${facts.site}`, facts.source === true && "exchange", facts.change, statusOf(facts), facts.too_far && "too far", revenue);
+    return join(facts.name, facts.site && facts.site !== facts.name && `id ${facts.site}`, facts.source === true && "exchange", facts.change, SITE_STATUSES[facts.status], facts.too_far && "too far", revenue);
   }
   const where = facts.class ? join(facts.name, facts.class, facts.crosses && `across a ${facts.crosses}`) : `${facts.from_name} to ${facts.to_name}`;
   const length = facts.metres != null ? `${number(facts.metres)} m` : facts.km != null && `${facts.km} km`;
@@ -83,7 +81,7 @@ export function figures(properties) {
   const id = facts.kind === "site" ? facts.site : facts.town;
   const rows = [
     row("Id", !!facts.name && facts.name !== id && id),
-    row("Status", facts.source === true ? "exchange" : (statusOf(facts) ?? facts.status)),
+    row("Status", facts.source === true ? "exchange" : (SITE_STATUSES[facts.status] ?? facts.status)),
     row("Served before", facts.was_served, () => "yes"),
     row("Premises", facts.premises, number),
     row("Cost per premise", costPerPremise(facts), roughly),

@@ -15,6 +15,7 @@ use crate::read::site::{FORGONE_NOTE, Site};
 use crate::read::sites::Sites;
 use crate::read::table::{DecimalMark, Rival, Table};
 use crate::read::tags::status::{self, Cable};
+use crate::towns::earlier::Earlier;
 use crate::towns::network::{Network, Town};
 use crate::towns::{examples, lines, propose, routes};
 use crate::{Budget, ImportError, limits};
@@ -157,7 +158,7 @@ impl Import<'_> {
         if let Some(ImportError(doubt)) = signs.doubt_of_axes.as_ref().filter(|_| drawn.is_empty()) {
             return Err(ImportError(doubt.clone()));
         }
-        let mut built = 0;
+        let (mut built, mut earlier) = (0, Earlier::default());
         for existing in &self.existing {
             let mut table = Table::read(existing, Form::EXISTING, Purpose::Cables, &self.hints, reader)?;
             check_place(&table, network, signs)?;
@@ -174,6 +175,7 @@ impl Import<'_> {
                 setting,
                 budget,
             )?;
+            earlier.add(&table);
             words.notes.extend(routes::leave_out_unbuilt(&mut table, statuses));
             drawn.extend(routes::read_existing(&table, network, &mut words.notes)?);
             built += table.rows.len();
@@ -188,6 +190,9 @@ impl Import<'_> {
             let notes = lines::add(network, drawn, routes::MOST_DECIMAL_PLACES);
             words.notes.extend(notes.map_err(|fault| ImportError::in_file(file, fault))?);
         }
+        words
+            .legend
+            .extend(earlier.served(network).into_iter().map(|town| Entry::WasServed(town as u32 + 1)));
         Ok(())
     }
 }

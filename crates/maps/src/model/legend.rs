@@ -35,6 +35,8 @@ pub enum Entry {
     Premises(u32, u32),
     /// A town that is to be served whatever that costs.
     Required(u32),
+    /// A town that an earlier plan served.
+    WasServed(u32),
     /// An edge's place in the file, counted from 1, and the points that it passes between its ends.
     Bends(usize, Vec<Position>),
     Stretch(Stretch),

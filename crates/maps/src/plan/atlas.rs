@@ -67,6 +67,8 @@ pub(super) struct Town {
     pub revenue: Option<Decimal>,
     /// Whatever that costs.
     pub is_required: bool,
+    /// By an earlier plan.
+    pub was_served: bool,
     pub(super) premises: Option<u32>,
 }
 

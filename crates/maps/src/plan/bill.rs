@@ -1,7 +1,7 @@
 //! The bill of materials: metres times the rate for each row of tariffs, new and existing. What is spent is kept apart from
 //! revenue. It is added up from a plan's rows, so that anyone can do the same.
 
-use super::columns::{TOO_FAR, WAS_SERVED, fee, to_centimetres};
+use super::columns::{WAS_SERVED, fee, to_centimetres};
 use super::items::{Item, Subtotal, amount};
 use crate::amounts::{decimal, float};
 use crate::hashing::Hasher;
@@ -17,6 +17,7 @@ use steiner::format::Amount;
 
 pub const SERVED: &str = "served";
 pub const DOES_NOT_PAY: &str = "does_not_pay";
+pub const TOO_FAR: &str = "too_far";
 pub const LEFT_OUT: &str = "left_out";
 pub const UNPLANNED: &str = "unplanned";
 pub const CONNECTION: &str = "connection";
@@ -108,7 +109,6 @@ struct Customer {
     status: Option<&'static str>,
     count: Count,
     was_served: bool,
-    is_too_far: bool,
     fee: Option<Amount>,
     revenue: Option<Amount>,
     account: Account,
@@ -141,12 +141,11 @@ impl Customer {
         // The towns of a plan from before 0.3 have no status.
         let status = site.cell("status").or((site.flag("connected") == Some(true)).then(|| SERVED.into()));
         (site.flag("serve") != Some(false)).then(|| Self {
-            status: [SERVED, DOES_NOT_PAY, LEFT_OUT, UNPLANNED]
+            status: [SERVED, DOES_NOT_PAY, TOO_FAR, LEFT_OUT, UNPLANNED]
                 .into_iter()
                 .find(|&own| status.as_deref() == Some(own)),
             count: Count { sites: usize::from(site.flag("source") != Some(true)), premises: premises(site) },
             was_served: site.flag(WAS_SERVED) == Some(true),
-            is_too_far: site.flag(TOO_FAR) == Some(true),
             fee: fee(site),
             revenue: amount(site, "revenue"),
             account: Account::of(site),
@@ -209,10 +208,7 @@ impl Bill {
             .for_each(|(phase, own)| self.by_phase.entry(phase).or_default().spent.add_all(&own));
     }
 
-    fn add_site(
-        &mut self,
-        Customer { status, count, was_served, is_too_far, fee, revenue, account }: Customer,
-    ) {
+    fn add_site(&mut self, Customer { status, count, was_served, fee, revenue, account }: Customer) {
         self.wanted.add(count);
         self.exchanges += 1 - count.sites;
         let takings = match status {
@@ -227,8 +223,9 @@ impl Bill {
                 self.spend(account, &fee.unwrap_or_default(), count);
                 &mut self.won
             }
-            Some(DOES_NOT_PAY) => {
-                self.too_far.add(if is_too_far { count } else { Count::default() });
+            Some(DOES_NOT_PAY) => &mut self.forgone,
+            Some(TOO_FAR) => {
+                self.too_far.add(count);
                 &mut self.forgone
             }
             Some(LEFT_OUT) => return self.left_out.add(count),

@@ -199,6 +199,7 @@ impl Atlas {
             Entry::Banned(polyline) => self.banned.push(polyline),
             Entry::Premises(vertex, premises) => drop(terms.premises.insert(vertex, premises)),
             Entry::Required(vertex) => drop(terms.required.insert(vertex)),
+            Entry::WasServed(vertex) => self.towns.entry(vertex).or_default().was_served = true,
             Entry::Priced(price) => self.price = Some(price),
             Entry::Tips(all) => terms.tips.extend(all.into_iter().map(|tip| tip as u32)),
             Entry::Recipe(recipe) => self.recipe = Some(*recipe),

@@ -46,7 +46,7 @@ impl Atlas {
             vertex: served(Some(vertex)).filter(|_| town.serve),
             premises: town.premises().into(),
             is_source: town.is_source,
-            was_served: false,
+            was_served: town.was_served,
             fee: None,
         });
         if self.is_of_roads() { sites.collect() } else { towns.collect() }
@@ -54,6 +54,10 @@ impl Atlas {
 
     /// A peer has little memory for this, so the tree is gone before the sites' rows are made.
     pub(super) fn rows(&self, laid: Vec<Laid>, status: Status) -> Rows {
+        let status: Status = &|vertex| match status(vertex) {
+            bill::DOES_NOT_PAY if vertex.is_some_and(|own| self.too_far.contains_key(&own)) => bill::TOO_FAR,
+            status => status,
+        };
         let (cables, of_tree, notes) = self.in_parts(&laid, &self.stops(status));
         let connected: HashSet<u32> =
             laid.into_par_iter().filter(|_| !self.is_of_roads()).flat_map_iter(|laid| laid.ends).collect();
@@ -238,6 +242,7 @@ fn town_fields(town: &Town, is_connected: bool, status: &str) -> Fields {
         .with("source", town.is_source.then_some(true))
         .with("required", town.is_required.then_some(true))
         .with("premises", serve.then(|| town.premises()))
+        .with(WAS_SERVED, (town.was_served && serve && !town.is_source).then_some(true))
 }
 
 fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {

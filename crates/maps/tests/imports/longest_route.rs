@@ -64,7 +64,7 @@ fn a_site_that_is_too_far_fails_the_import_or_is_named_and_counted() {
 fn cable_passes_an_optional_town_that_is_too_far_and_does_not_serve_it() {
     let plan = import("100,", Some(2500.0), Some(TooFar::Serve)).unwrap();
     plan.assert_costs(186.0);
-    assert_eq!(marked(&plan), ["e does_not_pay", "f served"]);
+    assert_eq!(marked(&plan), ["e too_far", "f served"]);
     assert!(says(&plan, "forgo their revenue: 1."));
     assert!(plan.atlas.plan(&plan.answer).bill.tally().ends_with("from 1 exchange, 1 too far."));
     plan.what_if(json!({"max_route": 0})).assert_costs(78.0);

@@ -204,3 +204,18 @@ fn computed_costs_lose_only_their_noise_and_that_is_said() {
         Import { routes: Some(dataset(routes)), ..between(towns) }.run(&Budget::unlimited()).err().unwrap();
     assert!(fault.to_string().contains("round them"));
 }
+
+#[test]
+fn last_quarters_towns_are_not_won_again() {
+    let first = plan([",1", "30,", "30,", "5,", "5,"]);
+    for file in [&first.geojson, &first.geopackage] {
+        let second =
+            Solved::new(import([",1", "30,", "30,", "50,", "5,"], Some(ROUTES), Some(file), None).file);
+        let earlier = second.those("kind", "town").into_iter().filter(|town| town["was_served"] == true);
+        assert_eq!(Vec::from_iter(earlier.map(|town| &town["town"])), ["b", "c"]);
+        assert_eq!(
+            [second.billed("revenue won", "revenue"), second.billed("served before", "sites")],
+            [50.0, 2.0]
+        );
+    }
+}
