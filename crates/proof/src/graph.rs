@@ -19,7 +19,7 @@ pub struct Graph {
     edge_count: usize,
     /// For each link, the slot of the same edge among its far end's links. So no edge is sought at a hub.
     twins: Vec<u32>,
-    /// Scratch space for [`Graph::extract`].
+    /// Scratch space for [`Graph::extract`] and [`Graph::remove_all`].
     numbers: Vec<Vertex>,
     is_terminal: Vec<bool>,
     terminal_count: usize,
@@ -153,6 +153,22 @@ impl Graph {
     pub(crate) fn remove(&mut self, edge: Ends) -> Checked<Cost> {
         let (end, slot) = self.find(edge).ok_or_else(|| rejection!("there is no edge {edge:?}"))?;
         Ok(self.detach(end, slot).1)
+    }
+
+    /// Removes whichever edges it has to these `others`, in their order, and seeks none.
+    pub(crate) fn remove_all(&mut self, vertex: Vertex, others: &[Vertex]) {
+        let mut slots = std::mem::take(&mut self.numbers);
+        slots.resize(self.vertex_count(), 0);
+        (0..).zip(self.links(vertex)).for_each(|(slot, &(next, _))| slots[next as usize] = slot);
+        for &other in others {
+            let end_at = |graph: &Self, slot: u32| graph.links(vertex).get(slot as usize).map(|link| link.0);
+            if let Some(&slot) = slots.get(other as usize).filter(|&&slot| end_at(self, slot) == Some(other))
+            {
+                self.detach(vertex, slot);
+                end_at(self, slot).into_iter().for_each(|moved| slots[moved as usize] = slot);
+            }
+        }
+        self.numbers = slots;
     }
 
     /// Removes all the vertex's edges, and returns them.

@@ -41,19 +41,21 @@ impl Piece {
             self.graph.is_leaf(leaf) && self.graph.is_terminal(anchor) && anchor != leaf,
             "no leaf, or no anchor"
         );
-        let mut costs = self.costs_at(leaf);
+        let (costs, graph) = (self.costs_at(leaf), &self.graph);
+        self.ways_in.take_if(|(known, _)| *known != anchor);
+        let (_, ways_in) = self.ways_in.get_or_insert_with(|| (anchor, FxHashMap::default()));
         for &vertex in inner {
-            let cost = self.graph.existing([leaf, vertex])?;
-            let is_covered = |(next, _): &(Vertex, Cost)| {
-                self.graph.is_leaf(*next) && *next != anchor
-                    || costs.get(next).is_some_and(|&other| other <= cost)
-            };
-            ensure!(!self.graph.is_terminal(vertex), "vertex {vertex} is a terminal");
-            ensure!(self.graph.links(vertex).iter().all(is_covered), "a way to {vertex} passes no neighbour");
+            let cost =
+                costs.get(&vertex).ok_or_else(|| rejection!("there is no edge {:?}", [leaf, vertex]))?;
+            let is_covered = |next: &Vertex| costs.get(next).is_some_and(|other| other <= cost);
+            let ways = ways_in.entry(vertex).or_insert_with(|| {
+                let neighbours = graph.links(vertex).iter().map(|&(next, _)| next);
+                neighbours.filter(|&next| !graph.is_leaf(next) || next == anchor).collect()
+            });
+            ensure!(!graph.is_terminal(vertex), "vertex {vertex} is a terminal");
+            ensure!(ways.iter().all(is_covered), "a way to {vertex} passes no neighbour");
         }
-        for &vertex in inner.iter().filter(|vertex| costs.remove(vertex).is_some()) {
-            self.graph.remove([leaf, vertex])?;
-        }
+        self.graph.remove_all(leaf, inner);
         Ok(())
     }
 

@@ -93,6 +93,7 @@ impl Piece {
         if !keeps_survey && !matches!(step, Step::Sides(_)) {
             self.survey = None;
         }
+        self.ways_in.take_if(|_| !matches!(step, Step::Trim { .. }));
         match step {
             Step::Leaves(leaves) => self.mark_leaves(&leaves).map_err(|why| why.at("marking leaves"))?,
             Step::Merge { kept, gone } => {

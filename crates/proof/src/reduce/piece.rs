@@ -2,7 +2,8 @@
 
 use super::survey::Survey;
 use crate::format::{Ends, PieceId};
-use crate::{Cost, Fingerprint, Graph, Instance, PieceReceipt, Summary};
+use crate::{Cost, Fingerprint, Graph, Instance, PieceReceipt, Summary, Vertex};
+use rustc_hash::FxHashMap;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Stretch {
@@ -19,6 +20,8 @@ pub struct Piece {
     pub(super) detached: Vec<Fingerprint>,
     pub(super) graph: Graph,
     pub(super) survey: Option<Survey>,
+    /// In a run of trims: their anchor, and some vertices' neighbours that are no leaves or that anchor. No trim changes those.
+    pub(super) ways_in: Option<(Vertex, FxHashMap<Vertex, Vec<Vertex>>)>,
     /// How many low bits of each cost are noise.
     pub(super) shift: u32,
     pub(super) summary: Summary,
@@ -70,6 +73,7 @@ impl Piece {
             detached: Vec::new(),
             graph,
             survey: None,
+            ways_in: None,
             supposition: Supposition::default(),
             shift: 0,
             summary: Summary { parent, fixed: 0, cap: Cost::MAX, floor: 0 },

@@ -9,7 +9,7 @@ use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::hub::Hub;
 use crate::share::workers_for;
-use crate::tuning::{ASCENT_ROOTS_TRIED, ASCENT_WIDE_ARCS};
+use crate::tuning::{ASCENT_ROOTS_TRIED, ASCENT_WIDE_ARCS, WIDE_SITES_ASCENT_WORK, WIDE_SITES_MEAN_EDGES};
 use crate::tuning::{ASCENT_SCANS_PER_ARC, ITEMS_PER_TASK, WORK_PER_POLL};
 use rustc_hash::{FxHashMap, FxHashSet};
 use search::Cost;
@@ -95,7 +95,8 @@ pub(crate) fn ascend_from(
 ) -> Option<Dual> {
     if let Some(hub) = sites::hub_at(graph, root) {
         let (ways, costs) = sites::ways(graph, root, costs.clone());
-        let mut ascent = Ascent { budget, ..Ascent::new(&ways, root, costs, notes) };
+        let mut ascent =
+            Ascent { budget: budget.min(most_work(graph)), ..Ascent::new(&ways, root, costs, notes) };
         let (sites, tolls) =
             Sites::new(graph, &ways, hub, &mut ascent.dual.reduced, &mut ascent.raises, stop);
         (ascent.sites, ascent.dual.bound) = (Some(sites), tolls);
@@ -105,6 +106,15 @@ pub(crate) fn ascend_from(
         }
     }
     plain_ascent(costs, graph, root, stop, notes)
+}
+
+/// Among wide sites each turn reads thousands of arcs, and the last tenths of the work gain a hundredth of the bound.
+fn most_work(graph: &Graph) -> u64 {
+    let drops: usize = graph.leaves().map(|leaf| graph.neighbours(leaf).len()).sum();
+    match drops > WIDE_SITES_MEAN_EDGES * graph.leaves().count() {
+        true => WIDE_SITES_ASCENT_WORK[0] + WIDE_SITES_ASCENT_WORK[1] * graph.edges().len() as u64,
+        false => u64::MAX,
+    }
 }
 
 /// The same, and it takes no terminal for a leaf.

@@ -10,6 +10,7 @@ use crate::tuning::PROBE_MOST_PRIZES_PER_TERMINAL;
 use proof::format::{Edit, Probing};
 use rayon::slice::ParallelSliceMut;
 use search::Cost;
+use std::sync::atomic::AtomicBool;
 
 pub(crate) struct Kernel {
     pub step: Probing,
@@ -69,8 +70,8 @@ impl Books for Notes {
 }
 
 impl Kernel {
-    /// `None` if its tolls would not fit.
-    pub(super) fn of(model: Model, edits: Vec<Edit>, notes: Notes) -> Option<Self> {
+    /// `None` if its tolls would not fit, or it is stopped.
+    pub(super) fn of(model: Model, edits: Vec<Edit>, notes: Notes, stop: &AtomicBool) -> Option<Self> {
         let streets = streets_of(&model);
         let (ample, vertices) = (1 + notes.forest.max(forest(&model, &streets)), model.vertices().len());
         let terminals = Vec::from_iter(model.vertices().filter(|&vertex| model[vertex].is_terminal));
@@ -86,7 +87,7 @@ impl Kernel {
         let nearest =
             nearest(&model, terminals.iter().copied().filter(|&terminal| hanger != Some(terminal)).collect());
         let offset = model.offset as Cost;
-        let sites = sites::pack(model, |vertex| hub.unwrap_or(nearest[vertex as usize]));
+        let sites = sites::pack(model, |vertex| hub.unwrap_or(nearest[vertex as usize]), stop)?;
 
         let role = |&terminal: &Vertex| match role_of(terminal) {
             role if role.is_hub() && hub != Some(terminal) => Role::Terminal,

@@ -84,7 +84,7 @@ pub(crate) fn kernel(
     settings: Settings,
     stop: &AtomicBool,
 ) -> (Option<Kernel>, u64) {
-    let Some((model, forest)) = sites::model_of(map) else { return (None, 0) };
+    let Some((model, forest)) = sites::model_of(map, stop) else { return (None, 0) };
     let mut rounds = Rounds {
         edits: Vec::new(),
         notes: Notes::new(map, forest),
@@ -99,7 +99,7 @@ pub(crate) fn kernel(
     };
     let has_paid = rounds.run().is_some();
     let Rounds { model, edits, notes, work, .. } = rounds;
-    (has_paid.then(|| Kernel::of(model, edits, notes)).flatten(), work)
+    (has_paid.then(|| Kernel::of(model, edits, notes, stop)).flatten(), work)
 }
 
 impl Rounds<'_> {

@@ -195,6 +195,9 @@ impl Model {
     }
 }
 
+/// The `large` one is in increasing order.
 pub(super) fn is_subset(small: &[Vertex], large: &[Vertex]) -> bool {
-    small.len() <= large.len() && small.iter().all(|member| large.contains(member))
+    let has =
+        |member| if large.len() < 16 { large.contains(member) } else { large.binary_search(member).is_ok() };
+    small.len() <= large.len() && small.iter().all(has)
 }

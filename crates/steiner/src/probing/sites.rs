@@ -6,6 +6,7 @@ use crate::graph::{EdgeId, Neighbour, Role, Vertex, capped_sum};
 use crate::tuning::{ITEMS_PER_TASK, PROBE_MOST_MEMBERS_PER_EDGE};
 use rayon::prelude::*;
 use search::Cost;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A graph that is simple, and whose costs are positive.
 pub(crate) trait Map: Sync {
@@ -20,7 +21,7 @@ pub(crate) trait Map: Sync {
 
 /// Each way is named by its edge. Also returns what it costs to lay every street. `None` unless the streets hang together,
 /// and costs are moderate.
-pub(super) fn model_of(map: &impl Map) -> Option<(Model, Cost)> {
+pub(super) fn model_of(map: &impl Map, stop: &AtomicBool) -> Option<(Model, Cost)> {
     let roles = Vec::from_iter((0..map.vertex_count() as Vertex).map(|vertex| map.role(vertex)));
     let mut is_leaf = Vec::from_iter(roles.iter().map(|role| role.is_leaf()));
     // If all are leaves, the last stays a terminal.
@@ -28,7 +29,7 @@ pub(super) fn model_of(map: &impl Map) -> Option<(Model, Cost)> {
     let home = home.or_else(|| is_leaf.iter().rposition(|&it| it))?;
     is_leaf[home] = false;
     let (model, streets) =
-        rayon::join(|| with_clauses(map, &is_leaf), || span_streets(map, &is_leaf, home as Vertex));
+        rayon::join(|| with_clauses(map, &is_leaf, stop), || span_streets(map, &is_leaf, home as Vertex));
     let ((model, weights), (forest, costs)) = (model?, streets?);
     (weights + costs < MOST_TOTAL as u128).then_some((model, forest))
 }
@@ -51,7 +52,7 @@ fn span_streets(map: &impl Map, is_leaf: &[bool], home: Vertex) -> Option<(Cost,
 }
 
 /// With the total of its weights.
-fn with_clauses(map: &impl Map, is_leaf: &[bool]) -> Option<(Model, u128)> {
+fn with_clauses(map: &impl Map, is_leaf: &[bool], stop: &AtomicBool) -> Option<(Model, u128)> {
     let (vertices, is_leaf) = (0..is_leaf.len() as Vertex, |vertex: Vertex| is_leaf[vertex as usize]);
     let junction = |vertex| {
         let links = if is_leaf(vertex) { &[] } else { map.links(vertex) };
@@ -71,7 +72,7 @@ fn with_clauses(map: &impl Map, is_leaf: &[bool]) -> Option<(Model, u128)> {
         PROBE_MOST_MEMBERS_PER_EDGE * vertices.clone().map(|it| map.links(it).len()).sum::<usize>() / 2;
     let mut links = Vec::new();
     for leaf in vertices.filter(|&vertex| is_leaf(vertex)) {
-        links.clear();
+        (!stop.load(Relaxed)).then(|| links.clear())?;
         links.extend(map.links(leaf).iter().map(|link| (link.cost as Weight, link.vertex)));
         links.sort_unstable();
         let (toll, dearest) = (links.first()?.0, links.last()?.0);
@@ -93,7 +94,12 @@ fn with_clauses(map: &impl Map, is_leaf: &[bool]) -> Option<(Model, u128)> {
 }
 
 /// Packs nested clauses into sites again. What may be left out gets an edge to the `fallback` of one of its members.
-pub(super) fn pack(mut model: Model, fallback: impl Fn(Vertex) -> Vertex) -> Vec<Vec<(Vertex, Cost)>> {
+/// `None` if it is stopped.
+pub(super) fn pack(
+    mut model: Model,
+    fallback: impl Fn(Vertex) -> Vertex,
+    stop: &AtomicBool,
+) -> Option<Vec<Vec<(Vertex, Cost)>>> {
     let mut largest_first = Vec::from_iter(0..model.clauses.len() as ClauseId);
     largest_first.retain(|&id| !model.clause(id).members.is_empty());
     largest_first.sort_by_key(|&id| std::cmp::Reverse(model.clause(id).members.len()));
@@ -105,7 +111,7 @@ pub(super) fn pack(mut model: Model, fallback: impl Fn(Vertex) -> Vertex) -> Vec
     for id in largest_first {
         let mut next = Some(id).filter(|&id| !model.clause(id).members.is_empty());
         while let Some(id) = next {
-            let clause = model.take(id);
+            let clause = (!stop.load(Relaxed)).then(|| model.take(id))?;
             let others = clause.members.iter().flat_map(|&member| model[member].clauses.iter().copied());
             let inner = others.filter(|&other| is_subset(&model.clause(other).members, &clause.members));
             next = inner.max_by_key(|&other| model.clause(other).members.len());
@@ -119,7 +125,7 @@ pub(super) fn pack(mut model: Model, fallback: impl Fn(Vertex) -> Vertex) -> Vec
         model.vertices().filter_map(|vertex| site(prize_of(&mut model, vertex).into_iter(), &fallback)),
     );
     crate::share::discard(model);
-    sites
+    Some(sites)
 }
 
 /// The smallest clause comes first.
@@ -127,18 +133,17 @@ fn site(
     chain: impl Iterator<Item = Clause>,
     fallback: impl Fn(Vertex) -> Vertex,
 ) -> Option<Vec<(Vertex, Cost)>> {
-    let (mut links, mut paid) = (Vec::<(Vertex, Cost)>::new(), 0);
+    let (mut links, mut paid, mut inner) = (Vec::new(), 0, Members::new());
     for Clause { members, weight, is_sure } in chain {
-        let inner = links.len();
-        for member in members {
-            if links[..inner].iter().all(|link| link.0 != member) {
+        for &member in &members {
+            if inner.binary_search(&member).is_err() {
                 links.push((member, paid));
             }
         }
         if is_sure {
             return Some(links);
         }
-        paid += weight as Cost;
+        (paid, inner) = (paid + weight as Cost, members);
     }
     links.push((fallback(links.first()?.0), paid));
     Some(links)

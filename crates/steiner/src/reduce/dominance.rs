@@ -3,14 +3,13 @@
 //! The terminals that must be leaves are the elements, and the other vertices the sets. Each test moves some edges of
 //! a tree to another vertex at no extra cost. None makes an optimum that was not one before, so leaves stay leaves.
 
-use super::Run;
 use super::network::Network;
+use super::{Run, insides};
 use crate::graph::{Neighbour, TOO_DEAR, Vertex};
-use crate::tuning::GIANT_GROUP_EDGES;
 use search::Cost;
 
 pub(super) fn reduce(network: &mut Network, run: Run) {
-    let (order, mut tests) = (leaves_and_others(network).0, Tests::new(network));
+    let (order, mut tests) = (insides::leaves_of(network), Tests::new(network));
     // The last test deletes the very edges that show the first one's dominance.
     for &leaf in order.iter().take_while(|_| !run.stopped()) {
         tests.with_costs_of(leaf, |tests| tests.merge_others_into(leaf));
@@ -21,42 +20,7 @@ pub(super) fn reduce(network: &mut Network, run: Run) {
         }
     }
     run.count(tests.work);
-    trim_those_with(0, network, run);
-}
-
-/// Only the last test, and only for the few groups that list all that lies within their reach. With 500 m, twenty of
-/// those have two thirds of a city's edges.
-pub(super) fn trim_giants(network: &mut Network, run: Run) {
-    trim_those_with(GIANT_GROUP_EDGES, network, run);
-}
-
-/// Whether they have a quarter of the edges. One alone may be the anchor of a plan that can start anywhere.
-pub(super) fn has_giants(network: &Network) -> bool {
-    let degrees = network.terminals().filter(|&at| network.is_leaf(at)).map(|leaf| network.links(leaf).len());
-    4 * degrees.filter(|&edges| edges >= GIANT_GROUP_EDGES).skip(1).sum::<usize>() > network.edge_count()
-}
-
-fn trim_those_with(edges: usize, network: &mut Network, run: Run) {
-    let (order, inner) = leaves_and_others(network);
-    let wide = &order[order.partition_point(|&leaf| network.links(leaf).len() < edges)..];
-    let mut tests = Tests::new(network);
-    for &leaf in wide.iter().take_while(|_| !run.stopped()) {
-        tests.with_costs_of(leaf, |tests| {
-            if let Some(&anchor) =
-                inner.first().or_else(|| order.iter().find(|&&other| tests.hangs_elsewhere(other)))
-            {
-                tests.trim(leaf, anchor);
-            }
-        });
-    }
-    run.count(tests.work);
-}
-
-/// Of the terminals. The leaves with the fewest edges come first.
-fn leaves_and_others(network: &Network) -> (Vec<Vertex>, Vec<Vertex>) {
-    let (mut leaves, others): (Vec<_>, _) = network.terminals().partition(|&at| network.is_leaf(at));
-    leaves.sort_by_key(|&leaf| network.links(leaf).len());
-    (leaves, others)
+    insides::trim(network, run);
 }
 
 struct Tests<'a> {
@@ -142,28 +106,5 @@ impl<'a> Tests<'a> {
             }
         }
         matched == degree
-    }
-
-    /// Whether the leaf `other` shows that the tree has a vertex which is no neighbour of the present one.
-    fn hangs_elsewhere(&mut self, other: Vertex) -> bool {
-        self.work += 20;
-        self.network.is_terminal(other) && !self.network.links(other).iter().any(|link| self.is_shared(link))
-    }
-
-    /// If every way to a neighbour passes another whose edge is no dearer, the leaf can hang from that one.
-    /// The way starts at `anchor`, a terminal that is no leaf or that hangs elsewhere.
-    fn trim(&mut self, leaf: Vertex, anchor: Vertex) {
-        let mut inner = self.network.links(leaf).to_vec();
-        inner.retain(|link| {
-            let ways = self.network.links(link.vertex);
-            self.work += 20 + 3 * ways.len() as u64;
-            let is_covered = |way: &Neighbour| {
-                self.network.is_leaf(way.vertex) || self.costs[way.vertex as usize] <= link.cost
-            };
-            !self.network.is_terminal(link.vertex) && ways.iter().all(is_covered)
-        });
-        if !inner.is_empty() {
-            self.network.trim_leaf(leaf, anchor, &inner);
-        }
     }
 }

@@ -13,6 +13,7 @@ mod extension;
 #[cfg(test)]
 pub(crate) mod flaws;
 mod history;
+mod insides;
 mod network;
 mod piece;
 mod prizes;
@@ -33,6 +34,7 @@ mod tests;
 pub(crate) use history::History;
 pub(crate) use network::Network;
 pub(crate) use piece::{BestTree, Piece};
+pub(crate) use prizes::may_start_anywhere;
 pub(crate) use probing::probe;
 pub(crate) use reduction::{Reduction, first_pass, tidy};
 

@@ -92,7 +92,7 @@ fn share_left(graph: &Graph, dual: &Dual, cutoff: Cost) -> f64 {
 }
 
 /// Then no vertex is a dead end, and no probe is ever refuted.
-pub(super) fn may_start_anywhere(network: &Network) -> bool {
+pub(crate) fn may_start_anywhere(network: &Network) -> bool {
     let most = PROBE_MOST_MEMBERS.max(network.edge_count() / PROBE_LEAST_EDGES_PER_PLACE);
     let places = |hub| network.links(hub).iter().filter(|link| !network.is_leaf(link.vertex)).count();
     network.terminals().any(|at| network.role(at) == Role::HangingHub && places(at) > most)

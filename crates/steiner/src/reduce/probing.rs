@@ -3,18 +3,19 @@
 use super::network::Network;
 use super::piece::Piece;
 use super::prizes::may_start_anywhere;
-use super::{Run, prizes};
+use super::{Run, insides, prizes};
 use crate::Technique;
 use crate::graph::Role;
 use crate::probing::Scale;
 use crate::tuning::{
-    PROBE_FEWEST_FAR_SITES, PROBE_FREE_EDGES, PROBE_MOST_MEAN_DEGREE, PROBE_MOST_MEMBERS,
-    PROBE_MOST_SAMPLED_SITES, PROBE_MOST_SITES_PER_KEPT, PROBE_MOST_TERMINALS_PER_LEAF,
+    PROBE_FEWEST_FAR_SITES, PROBE_FREE_EDGES, PROBE_GIANT_SITE_EDGES, PROBE_MOST_MEAN_DEGREE,
+    PROBE_MOST_MEMBERS, PROBE_MOST_SAMPLED_SITES, PROBE_MOST_SITES_PER_KEPT, PROBE_MOST_TERMINALS_PER_LEAF,
     SITES_MOST_EDGES_EACH,
 };
 
-/// Changes only the whole instance, before any other reduction.
+/// Comes before any other reduction. Only the whole instance is probed.
 pub(crate) fn probe(piece: &mut Piece, run: Run) {
+    insides::trim_if_many(&mut piece.network, run);
     let network = &piece.network;
     let leaves = network.terminals().filter(|&terminal| network.is_leaf(terminal)).count();
     let has_sites = leaves * PROBE_MOST_TERMINALS_PER_LEAF >= network.terminal_count();
@@ -28,7 +29,10 @@ pub(crate) fn probe(piece: &mut Piece, run: Run) {
     }
     // A probe has no hold on sites with a long reach, and takes the longer the more of them share a vertex.
     let is_wide = |&site: &_| network.is_leaf(site) && 2 * network.links(site).len() > PROBE_MOST_MEMBERS;
+    let sizes = network.terminals().filter(is_wide).map(|site| network.links(site).len());
     if 2 * network.terminals().filter(is_wide).count() > leaves
+        || 2 * sizes.filter(|&edges| edges >= PROBE_GIANT_SITE_EDGES).skip(2).sum::<usize>()
+            > network.edge_count()
         || is_dense(network)
         || !(network.has_lean_tolls || may_pay_tolls(network))
     {

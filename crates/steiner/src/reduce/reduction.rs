@@ -4,7 +4,7 @@ use super::apply::apply;
 use super::extension::{self, Reach};
 use super::network::Network;
 use super::piece::Piece;
-use super::{Run, bottleneck, components, degree, dominance, prizes, root_bounds, short_links};
+use super::{Run, bottleneck, components, degree, dominance, insides, prizes, root_bounds, short_links};
 use crate::tuning::{CHEAP_MOST_BLIND_EDGES, MESH_LARGE_EDGES, SITES_MOST_LISTED_EDGES};
 use crate::{Settings, Technique};
 
@@ -82,6 +82,7 @@ impl Reduction {
             Self::Dominance => apply(&mut piece.network, run, Technique::Dominance, dominance::reduce),
             Self::Prizes => {
                 if prizes::reduce(piece, run).is_some() {
+                    insides::trim_if_many(&mut piece.network, run);
                     apply(&mut piece.network, run, Technique::Degree, degree::reduce);
                 }
             }
@@ -114,9 +115,6 @@ fn has_mostly_leaves(network: &Network) -> bool {
 /// Little but the degree tests, for a piece that is new.
 pub(crate) fn first_pass(network: &mut Network, run: Run) {
     network.is_the_instance = false;
-    if dominance::has_giants(network) {
-        apply(network, run, Technique::Dominance, dominance::trim_giants);
-    }
     apply(network, run, Technique::Degree, degree::reduce);
 }
 

@@ -253,6 +253,7 @@ impl Scheduled {
             self.forecasts.has_begun = !run.stopped();
             if self.forecasts.has_begun {
                 reduce::first_pass(&mut self.piece.network, run);
+                self.root_a_reach(run);
             }
             return Vec::new();
         }
@@ -274,6 +275,17 @@ impl Scheduled {
             }
         }
         Vec::new()
+    }
+
+    /// The LP finds no chains among streets at which the plan may start, so this cannot be left to a forecast.
+    fn root_a_reach(&mut self, run: Run) {
+        let network = &self.piece.network;
+        if Reduction::Prizes.is_allowed(run.settings)
+            && reduce::may_start_anywhere(network)
+            && network.size().is_left_to_the_lp()
+        {
+            self.reduce(Reduction::Prizes, run);
+        }
     }
 
     fn reduce(&mut self, reduction: Reduction, run: Run) {

@@ -158,6 +158,8 @@ pub(crate) const PROBE_MOST_GAP: usize = 4;
 pub(crate) const PROBE_MOST_ARCS: usize = 256;
 /// A clause with more members is not probed.
 pub(crate) const PROBE_MOST_MEMBERS: usize = 32;
+/// Nor is a map whose edges are mostly of sites with so many. Two may be the ends of a plan that can start anywhere.
+pub(crate) const PROBE_GIANT_SITE_EDGES: usize = 256;
 /// A dead end whose nested clauses have more members in all is not folded, since each fold may add a copy of one.
 pub(crate) const PROBE_MOST_FOLDED_MEMBERS: usize = 4096;
 /// A site's clauses grow with the square of its drops. The checker allows twice this.

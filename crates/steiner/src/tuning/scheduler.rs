@@ -35,8 +35,12 @@ pub(crate) const REACH_ROOTING_FEWEST_EDGES: usize = if cfg!(test) { 10 } else {
 pub(crate) const REACH_SITES_PER_OUTERMOST: usize = 50;
 /// The plan may then start at the richest sites of a district there, whose prizes are so many times the gap.
 pub(crate) const REACH_ROOTING_GAPS: u64 = 4;
-/// A group with so many edges has more than its rim.
-pub(crate) const GIANT_GROUP_EDGES: usize = if cfg!(test) { 4 } else { 1000 };
+/// With more edges than this for each site, some sites may list more than their rims.
+pub(crate) const WIDE_SITES_MEAN_EDGES: usize = if cfg!(test) { 3 } else { 16 };
+/// They are trimmed before all else if that removes this share of the edges.
+pub(crate) const INSIDES_LEAST_SHARE: f64 = 0.2;
+/// An ascent among such sites ends after this work: in all, and for each edge. On a dense town it would take ten times that.
+pub(crate) const WIDE_SITES_ASCENT_WORK: [u64; 2] = [2_000_000_000, 1000];
 /// The flow's work for each terminal and vertex, its overhead in terminals, and the edges that count as a vertex.
 pub(crate) const GUESS_FLOW: [f64; 3] = [1_000.0, 48.0, 16.0];
 /// The parents' root is quick, but their bound nears the flow's only with this many edges for each vertex.
