@@ -67,7 +67,7 @@ techniques! {
     /// The LP's rows that are half the sum of others, rounded up.
     ZeroHalf = "zero-half",
     /// Trying a few vertices with the LP before branching on one.
-    Probing = "probing",
+    StrongBranching = "strong-branching",
     /// Looking for the best tree among the edges that the LP uses.
     LpSupport = "lp-support",
     /// Dynamic programming over every set of terminals.
@@ -111,7 +111,7 @@ techniques! {
     /// Dividing a map by place, among threads and peers: the listing and the virtual edges, or its exchanges' areas.
     Tiles = "tiles",
     /// Turning sites into clauses, and probing which of those and of the junctions an optimal tree can leave out.
-    Clauses = "clauses",
+    Clauses = "probing",
     /// Solving the LP of a fine mesh by projections, with cuts that are grown and mended in place of most flows.
     Sweeps = "sweeps",
     /// The endgame of a large LP: a small search in each hard place, whose gains add up. It needs `lp-support`.
@@ -191,11 +191,12 @@ impl FromStr for Technique {
     type Err = UnknownTechnique;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
-        // The stored settings of a job from 0.2 may have the names that these had then.
+        // The stored settings of a job from 0.2 or 0.5 may have the names that these had then.
         let name = match name {
             "restarts" => "challenger",
             "exploring" => "rounding",
             "extension-bounds" => "components",
+            "clauses" => "probing",
             "sides" => "clusters",
             name => name,
         };
@@ -226,6 +227,7 @@ mod tests {
                 .without_named(&["restarts", "exploring", "sides", "extension-bounds"])
                 .is_ok()
         );
+        assert_eq!(["probing", "clauses"].map(str::parse), [Ok(Technique::Clauses), Ok(Technique::Clauses)]);
         assert!(Settings::default().without_named(&["magic"]).is_err());
     }
 }

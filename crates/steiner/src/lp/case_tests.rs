@@ -90,6 +90,12 @@ fn play(seed: u64, (graph, best): &(Graph, Tree)) -> [u64; 2] {
         endgame.aim_at(graph, tree);
         while !endgame.is_over(tree.cost - 1) {
             endgame.pass(tree.cost - 1, effort);
+            // The bound between passes is shown, so the checker must pass that too.
+            let (standing, copy) = (endgame.standing(), notes.copy());
+            standing.note(graph, &relaxation, best.cost, &copy, effort);
+            let shown = standing.dual(graph, &relaxation, best.cost).bound();
+            let checked = bound_of_notes(graph, &copy, best.cost + 1);
+            assert!((shown..=best.cost).contains(&checked), "seed {seed}: {shown}, {checked}");
         }
     }
     let bound = endgame.evaluate(graph, &mut relaxation, best.cost, &notes, effort).unwrap().bound();

@@ -62,6 +62,7 @@ impl<Leaf> Case<Leaf> {
 }
 
 /// One place's search, in the numbers of the whole.
+#[derive(Clone)]
 pub(super) struct Cases {
     pub arcs: Vec<Arc>,
     /// What it takes from each of them.
@@ -89,6 +90,7 @@ impl Cases {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Leaf {
     pub rows: Vec<Row>,
     /// The arcs that its decisions rule out.

@@ -44,7 +44,7 @@ mod zero_half;
 
 pub(crate) use ascent::first_cuts;
 pub(crate) use cut_lp::Stretch;
-pub use cut_lp::{CutLp, Endgame, Paused, Rivals, threads_for};
+pub use cut_lp::{CutLp, Endgame, Paused, Rivals, Standing, threads_for};
 #[cfg(test)]
 pub(crate) use mesh::tests::mesh;
 pub use saved::Saved;

@@ -12,6 +12,9 @@ pub(crate) const ENDGAME_NARROW_GAP: f64 = 0.0005;
 pub(crate) const ENDGAME_SKIPPED_SHARE: f64 = 0.02;
 /// Of the gap that closes a root. The rest is for rounding.
 pub(crate) const ENDGAME_CLOSED: f64 = 0.85;
+/// Its bound is raised whenever passes have left this share of the last one's gap. A smaller graph is soon closed.
+pub(crate) const ENDGAME_SHOWN_LEAVES: f64 = 0.6;
+pub(crate) const ENDGAME_SHOWN_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 15_000 };
 /// It has stalled after so many passes that together leave this share of the gap. The second is for a wide gap,
 /// which whole rounds serve better.
 pub(crate) const ENDGAME_MOST_IDLE_PASSES: [u32; 2] = [4, 2];

@@ -53,9 +53,13 @@ pub(crate) const PATCH_TOLERANCES: [f64; 2] = [0.1, 0.03];
 /// All streets that differ by this much are one more window, wherever they lie.
 pub(crate) const PATCH_FAR_TOLERANCE: f64 = 0.7;
 /// A window has at most so many such streets. Smaller ones are solved exactly, but cannot move a whole comb of cables.
-pub(crate) const PATCH_MOST_STREETS: usize = 600;
+/// The first is for sites with drops, and the second for long chains.
+pub(crate) const PATCH_MOST_STREETS: [usize; 2] = [150, 600];
+/// With drops, smaller windows and smaller graphs are left to the search of the whole support.
+pub(crate) const PATCH_FEWEST_STREETS: usize = if cfg!(test) { 1 } else { 20 };
+pub(crate) const PATCH_FEWEST_EDGES: usize = if cfg!(test) { 500 } else { 15_000 };
 /// For each edge of its graph. That pays for a root and a few dives.
-pub(crate) const PATCH_WORK_PER_EDGE: u64 = 10_000;
+pub(crate) const PATCH_WORK_PER_EDGE: [u64; 2] = [30_000, 10_000];
 /// All windows as one graph may still gain in a city. In a region that took a third of the time, and gained nothing.
 pub(crate) const SUPPORT_MOST_WORK_AFTER_PATCHES: u64 = 500_000_000;
 /// A dive begins once the cuts fall short by less than this.

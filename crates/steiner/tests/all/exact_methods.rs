@@ -136,7 +136,7 @@ fn the_width_and_the_search_by_lp_agree_where_it_has_to_branch() {
     let lp = [
         Technique::CutLp,
         Technique::FeedRows,
-        Technique::Probing,
+        Technique::StrongBranching,
         Technique::Heuristics,
         Technique::LpSupport,
     ];

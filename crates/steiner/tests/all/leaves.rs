@@ -102,7 +102,8 @@ fn dominance_alone_keeps_the_optimum_and_often_shrinks_the_plan(make: fn(u64) ->
 
 #[test]
 fn the_lp_with_groups_finds_the_optimum() {
-    let settings = only(&[Technique::CutLp, Technique::FeedRows, Technique::Leaves, Technique::Probing]);
+    let settings =
+        only(&[Technique::CutLp, Technique::FeedRows, Technique::Leaves, Technique::StrongBranching]);
     let mut with_leaves = 0;
     for seed in 0..1500 {
         let case = small_city(seed);
@@ -134,10 +135,10 @@ fn larger_cities_have_one_optimum_under_any_mix() {
 /// The LP's cuts skip along chains, its steps keep their order, and most groups have no row.
 #[test]
 fn the_lp_on_chains_finds_the_optimum_and_the_checker_follows_it() {
-    use Technique::{CutLp, Diving, FeedRows, Heuristics, Probing, ZeroHalf};
+    use Technique::{CutLp, Diving, FeedRows, Heuristics, StrongBranching, ZeroHalf};
     for seed in 0..400 {
         let random = &mut Pcg64Mcg::seed_from_u64(seed);
-        let extras = [Probing, ZeroHalf, Heuristics, Diving].into_iter().filter(|_| random.random());
+        let extras = [StrongBranching, ZeroHalf, Heuristics, Diving].into_iter().filter(|_| random.random());
         let settings = only(&Vec::from_iter(extras.chain([CutLp, FeedRows, Technique::Leaves])));
         let case =
             common::streets_with_rims(4 + seed as usize % 9, if seed % 2 == 0 { 7 } else { 30 }, random);

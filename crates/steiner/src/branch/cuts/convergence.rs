@@ -20,6 +20,10 @@ impl Convergence {
         self.saddle_values.push(saddle_value);
     }
 
+    pub fn best_bound(&self) -> f64 {
+        self.best_bounds.last().copied().unwrap_or(0.0)
+    }
+
     /// Whether the LP seems solved, with an optimum that will not close the node.
     pub fn settled(&self, dearest: Cost) -> bool {
         let (Some((then, now)), Some(bound)) =

@@ -15,6 +15,7 @@ use super::Searcher;
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::heuristic::Tree;
+use crate::lp::{CutLp, Standing};
 use crate::method::Rest;
 use crate::part::Part;
 use crate::tuning::CHAINS_CHECK_WORK_PER_EDGE;
@@ -64,6 +65,13 @@ impl Incumbent for Held<'_, '_> {
 impl CutCursor {
     pub fn new(part: Arc<Part>, notes: Notes) -> Self {
         Self { search: BranchAndCut::new(&part, notes), part, work: 0 }
+    }
+}
+
+fn note_bound(part: &Part, top: &CutLp, standing: Option<Arc<Standing>>, notes: &Notes, effort: &mut Effort) {
+    match standing {
+        Some(standing) => standing.note(part.graph(), top, part.first.cost, notes, effort),
+        None => top.note_dual(part.graph(), part.first.cost, notes, effort),
     }
 }
 
@@ -122,16 +130,15 @@ impl Searcher for CutCursor {
 
     fn note_root_bound(&self, notes: &Notes, stop: &dyn Fn() -> bool) {
         let effort = &mut Effort::new(u64::MAX, stop);
-        self.search
-            .top()
-            .inspect(|top| top.note_dual(self.part.graph(), self.part.first.cost, notes, effort));
+        self.search.top().inspect(|top| note_bound(&self.part, top, self.search.standing(), notes, effort));
     }
 
     fn note_root_bound_later(&self, notes: &Notes) -> Option<Rest> {
         let (top, part, notes) = (self.search.top()?.clone(), self.part.clone(), notes.clone());
+        let standing = self.search.standing();
         Some(Box::new(move |stop| {
             let effort = &mut Effort::new(u64::MAX, stop).on_threads(crate::share::threads().div_ceil(4));
-            top.note_dual(part.graph(), part.first.cost, &notes, effort);
+            note_bound(&part, &top, standing, &notes, effort);
             notes
         }))
     }

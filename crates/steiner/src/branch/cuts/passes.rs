@@ -4,9 +4,12 @@ use super::incumbent::Incumbent;
 use super::rounding::Rounding;
 use crate::effort::Effort;
 use crate::graph::Graph;
-use crate::lp::Endgame;
-use crate::tuning::{ENDGAME_AWAITED_GAIN, ENDGAME_TREE_FACTOR};
+use crate::lp::{CutLp, Endgame, Standing};
+use crate::tuning::{
+    ENDGAME_AWAITED_GAIN, ENDGAME_SHOWN_FEWEST_EDGES, ENDGAME_SHOWN_LEAVES, ENDGAME_TREE_FACTOR,
+};
 use search::Cost;
+use std::sync::Arc;
 
 pub(super) struct Passes {
     pub endgame: Endgame,
@@ -16,11 +19,40 @@ pub(super) struct Passes {
     settles_first: bool,
     /// When the pass that is under way began.
     cutoff: Option<Cost>,
+    /// The best bound that it has raised, and the dual behind that.
+    pub shown: Option<(Cost, Arc<Standing>)>,
 }
 
 impl Passes {
     pub fn new(endgame: Endgame) -> Self {
-        Self { settles_first: endgame.rivals.is_some(), endgame, awaits_trees: true, cutoff: None }
+        Self {
+            settles_first: endgame.rivals.is_some(),
+            endgame,
+            awaits_trees: true,
+            cutoff: None,
+            shown: None,
+        }
+    }
+
+    /// Between passes, raises the bound once they have closed much of the gap. The `original` LP had the `first` bound.
+    pub fn raise_bound(
+        &mut self,
+        graph: &Graph,
+        (original, first): (&CutLp, Cost),
+        held: &mut dyn Incumbent,
+    ) {
+        let (known, cutoff) = (self.shown.as_ref().map_or(first, |shown| shown.0), held.cutoff());
+        if graph.edges().len() >= ENDGAME_SHOWN_FEWEST_EDGES
+            && self.endgame.gap() < ENDGAME_SHOWN_LEAVES * cutoff.saturating_sub(known) as f64
+        {
+            let standing = self.endgame.standing();
+            // Only the end of the endgame closes the root.
+            let bound = standing.dual(graph, original, cutoff).bound().min(cutoff - 1);
+            if bound > known {
+                held.raise_bound(bound);
+                self.shown = Some((bound, standing.into()));
+            }
+        }
     }
 
     /// Says whether a pass has ended, with any search that must follow it. It pauses after about a `quota` of work.
@@ -33,7 +65,7 @@ impl Passes {
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) -> bool {
-        let (Self { endgame, awaits_trees, settles_first, cutoff }, before) = (self, effort.spent());
+        let (Self { endgame, awaits_trees, settles_first, cutoff, .. }, before) = (self, effort.spent());
         let first_cutoff = *cutoff.get_or_insert(held.cutoff());
         let earned = |endgame: &Endgame| (ENDGAME_TREE_FACTOR * endgame.work, endgame.gap());
         if !*settles_first {

@@ -16,7 +16,7 @@ use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::hub::Hub;
 use crate::lp::digraph::Digraph;
-use crate::lp::{CutLp, Endgame, Saved};
+use crate::lp::{CutLp, Endgame, Saved, Standing};
 use crate::part::{Part, Size};
 use crate::tuning::{
     ENDGAME_AGAIN, ENDGAME_FEWEST_EDGES, ENDGAME_MOST_UNPAUSED_WORK, ENDGAME_NARROW_GAP,
@@ -118,6 +118,11 @@ impl BranchAndCut {
     /// The LP of the node of the last jump.
     pub fn top(&self) -> Option<&CutLp> {
         self.path.first().map(|top| &top.relaxation)
+    }
+
+    /// The dual behind its bound, while that is an endgame's.
+    pub fn standing(&self) -> Option<std::sync::Arc<Standing>> {
+        Some(self.path.first()?.endgame.as_ref()?.shown.as_ref()?.1.clone())
     }
 
     /// `None` if the effort runs out. The next call then goes on from there.
@@ -338,6 +343,9 @@ impl BranchAndCut {
         let has_ended = passes.go_on(graph, dearest(held), quota, &mut self.rounding, held, effort);
         let dearest = dearest(held);
         if !has_ended || effort.interrupted() || !passes.endgame.is_over(dearest) {
+            if has_ended && !effort.interrupted() {
+                passes.raise_bound(graph, (&node.relaxation, node.convergence.best_bound() as Cost), held);
+            }
             node.endgame = Some(passes);
             return false;
         }
@@ -361,7 +369,7 @@ impl BranchAndCut {
 
     fn split(&mut self, node: &mut Node, first: Candidate, cutoff: Cost, effort: &mut Effort) -> Decision {
         let probe = || self.prober.choose(&node.relaxation, cutoff, effort);
-        let probe = self.settings.uses(Technique::Probing).then(probe).flatten();
+        let probe = self.settings.uses(Technique::StrongBranching).then(probe).flatten();
         let chosen = probe.as_ref().map_or(first, |probe| probe.candidate);
         node.probed = probe.map(|probe| (chosen.vertex, probe.sides.map(Some)));
         Decision::new(chosen.vertex, chosen.inflow >= 0.5)

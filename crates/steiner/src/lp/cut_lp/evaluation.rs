@@ -85,17 +85,26 @@ impl CutLp {
         );
         let dear = dual.room(dearest).map(|room| dual.dear_arcs(&self.digraph, room, effort));
         let mut told = std::mem::take(&mut self.inequalities);
-        notes.dual(|| {
-            let mut witness = self.witness_of(graph, rows, (dual.shift, &dual.charges), &mut told, effort);
-            witness.inequalities.extend(self.witnesses_of_cases(graph, places, &dual, &told, effort));
-            witness
-        });
+        notes.dual(|| self.witness_with_cases(graph, (rows, places), &dual, &mut told, effort));
         self.inequalities = told;
         if notes.are_wanted() && effort.interrupted() {
             return Some(ExactDual::new(graph, &self.digraph, self.chains.as_deref(), &self.rows, dearest));
         }
         self.kill(dear?, effort);
         self.reaches_all_sinks(notes).then_some(dual)
+    }
+
+    pub(super) fn witness_with_cases(
+        &self,
+        graph: &Graph,
+        (rows, places): (&[Row], &[&Cases]),
+        dual: &ExactDual,
+        told: &mut Inequalities,
+        effort: &mut Effort,
+    ) -> Dual {
+        let mut witness = self.witness_of(graph, rows, (dual.shift, &dual.charges), told, effort);
+        witness.inequalities.extend(self.witnesses_of_cases(graph, places, dual, told, effort));
+        witness
     }
 
     fn witnesses_of_cases(

@@ -13,7 +13,7 @@ mod state;
 mod stretches;
 mod sweeping;
 
-pub use endgame::{Endgame, Rivals};
+pub use endgame::{Endgame, Rivals, Standing};
 pub use resuming::Paused;
 pub(crate) use stretches::Stretch;
 

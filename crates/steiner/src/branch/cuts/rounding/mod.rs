@@ -15,7 +15,10 @@ use crate::graph::Graph;
 use crate::lp::{CutLp, Rivals};
 use crate::nested::NewSolver;
 use crate::share::Background;
-use crate::tuning::{ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, ROUNDING_LONGEST_WAIT, ROUNDING_WAIT_SHARE};
+use crate::tuning::{
+    ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, PATCH_FEWEST_EDGES, ROUNDING_LONGEST_WAIT,
+    ROUNDING_WAIT_SHARE,
+};
 use crate::{Settings, tasks};
 use dive::Dive;
 use errand::{Errand, Sent};
@@ -99,7 +102,9 @@ impl Rounding {
         self.paths.take(input, beside, held, effort);
         self.dive.take(input, beside, held, effort);
         self.support.take(input, beside, held, effort);
-        self.patches.take(input, beside.filter(|_| !Patches::fill_all_threads(relaxation)), held, effort);
+        if self.needs_patches(graph, relaxation) {
+            self.patches.take(input, beside.filter(|_| !Patches::fill_all_threads(relaxation)), held, effort);
+        }
         // The sweeps go on meanwhile, and a tree that came a round late would rule out far less.
         if relaxation.is_well_swept() {
             self.support.wait(&|| effort.interrupted());
@@ -111,6 +116,14 @@ impl Rounding {
         {
             self.catch_up(graph, held, effort);
         }
+    }
+
+    /// In a dense grid of streets the dispute is one block, in which a search of the whole support never gets far.
+    fn needs_patches(&self, graph: &Graph, relaxation: &CutLp) -> bool {
+        relaxation.has_long_chains()
+            || self.support.heuristic.is_swamped
+                && graph.edges().len() >= PATCH_FEWEST_EDGES
+                && !relaxation.digraph.is_swept
     }
 
     /// Waits for a better tree, or for the end of those that seek one. An LP that has outrun them would take their lag
@@ -143,7 +156,7 @@ impl Rounding {
         if let Some(relaxation) = &rivals.likeliest {
             self.support.heuristic.at_once().run(Input { relaxation, ..input }, held, effort);
         }
-        if rivals.all.has_long_chains() {
+        if self.needs_patches(graph, &rivals.all) {
             self.patches.heuristic.run(input, held, effort);
         }
         if (cutoff.saturating_sub(held.cutoff()) as f64) < ENDGAME_PATCHED_SHARE * gap {

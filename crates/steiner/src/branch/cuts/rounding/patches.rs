@@ -1,6 +1,7 @@
-//! The search of the LP's support among long chains: each window in dispute is solved by itself.
+//! The search of the LP's support among long chains, or where it is too hard as a whole: each window in dispute is solved
+//! by itself.
 //!
-//! As one graph, their doubts would multiply. See `journal/patches.md`.
+//! As one graph, their doubts would multiply. See `journal/patches.md` and `journal/large-areas.md`.
 
 use super::heuristic::{Heuristic, Input};
 use super::patchwork::Patchwork;
@@ -9,11 +10,10 @@ use crate::effort::Effort;
 use crate::graph::{EdgeId, TOO_DEAR, capped_sum};
 use crate::heuristic::Tree;
 use crate::lp::{CutLp, Extent, Window};
-use crate::nested::NewSolver;
 use crate::share::{self, lock};
 use crate::tuning::{
-    PATCH_FAR_TOLERANCE, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES, PATCH_WORK_PER_EDGE,
-    REACH_REGION_SIZE, WORK_PER_VISIT,
+    PATCH_FAR_TOLERANCE, PATCH_FEWEST_STREETS, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES,
+    PATCH_WORK_PER_EDGE, REACH_REGION_SIZE, WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -46,7 +46,6 @@ impl Heuristic for Patches {
     fn is_due(&self, Input { relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::LpSupport)
-            && relaxation.has_long_chains()
             && earned >= self.pause
             && relaxation.shortfall < PATCH_SHORTFALLS[usize::from(self.passes > 0)]
             && (relaxation.has_focused() || relaxation.saddle_value + 0.5 < cutoff as f64)
@@ -63,20 +62,19 @@ impl Heuristic for Patches {
             return;
         }
         self.passes += 1;
+        let is_long = relaxation.has_long_chains();
+        let most_streets = PATCH_MOST_STREETS[usize::from(is_long)];
         let windows = |tree: &Tree, tolerance| {
-            relaxation.windows(
-                graph,
-                tree,
-                Extent { tolerance, most_streets: PATCH_MOST_STREETS },
-                self.passes,
-            )
+            relaxation.windows(graph, tree, Extent { tolerance, most_streets }, self.passes)
         };
-        let (first, near) =
+        let (first, mut near) =
             (best.cost, windows(&best, PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]));
+        near.retain(|window| is_long || window.own.len() >= PATCH_FEWEST_STREETS);
         let best = self.patch(input, best, near, effort);
         // The tree may cross a river at one end of the town, and the LP at the other.
-        let (second, far) = (best.cost, windows(&best, PATCH_FAR_TOLERANCE).into_iter().reduce(Window::join));
-        let best = self.patch(input, best, Vec::from_iter(far), effort);
+        let far = is_long.then(|| windows(&best, PATCH_FAR_TOLERANCE).into_iter().reduce(Window::join));
+        let second = best.cost;
+        let best = self.patch(input, best, Vec::from_iter(far.flatten()), effort);
         let work = effort.spent() - before;
         tracing::trace!(work, near = first - second, far = second - best.cost, "patches");
         self.misses = if best.cost < first { 0 } else { self.misses + 1 };
@@ -87,9 +85,12 @@ impl Heuristic for Patches {
 
 impl Patches {
     fn patch(&self, input: Input, tree: Tree, windows: Vec<Window>, effort: &mut Effort) -> Tree {
-        let mut patchwork = Patchwork::new(input.graph, &tree, windows);
         effort.spend(WORK_PER_VISIT * input.graph.edges().len() as u64);
-        let solved = self.solve(&patchwork, input.solver, effort);
+        if windows.is_empty() {
+            return tree;
+        }
+        let mut patchwork = Patchwork::new(input.graph, &tree, windows);
+        let solved = self.solve(&patchwork, input, effort);
         let gain = capped_sum(solved.into_iter().map(|(index, laid)| patchwork.put_in(index, laid)));
         (gain > 0)
             .then(|| patchwork.tree())
@@ -102,10 +103,11 @@ impl Patches {
     fn solve(
         &self,
         patchwork: &Patchwork,
-        solver: NewSolver,
+        Input { relaxation, solver, .. }: Input,
         effort: &mut Effort,
     ) -> Vec<(usize, Vec<EdgeId>)> {
         let settings = self.settings.without([Technique::LpSupport]).with_assurance(Assurance::Plain);
+        let work_per_edge = PATCH_WORK_PER_EDGE[usize::from(relaxation.has_long_chains())];
         let queue = Mutex::new(0..patchwork.count());
         let shares = effort.share(0..effort.threads().min(patchwork.count()), |_, effort| {
             let (mut solved, mut work) = (vec![], 0);
@@ -117,7 +119,7 @@ impl Patches {
                         cutting.graph.edges().len() as u64,
                     );
                     solver.start_from(&cutting.in_tree);
-                    solver.run_in_pool(PATCH_WORK_PER_EDGE * size, stop);
+                    solver.run_in_pool(work_per_edge * size, stop);
                     work += solver.work() + 5 * WORK_PER_VISIT * size;
                     solved.push((index, cutting.in_the_whole(solver.best_edges())));
                 }

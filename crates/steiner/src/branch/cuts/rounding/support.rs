@@ -19,11 +19,13 @@ pub(super) struct Support {
     pause: u64,
     /// The LP's work since the last search.
     saved: u64,
+    /// Whether the last search ran out of work on the narrowest neighbourhood.
+    pub is_swamped: bool,
 }
 
 impl Support {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, pause: SUPPORT_FIRST_PAUSE, saved: 0 }
+        Self { settings, pause: SUPPORT_FIRST_PAUSE, saved: 0, is_swamped: false }
     }
 
     pub fn at_once(self) -> Self {
@@ -95,6 +97,9 @@ impl Heuristic for Support {
                 dispute.settle(graph, &solver.best_edges()).into_iter().for_each(|tree| held.offer(tree));
                 let goes_on = !solver.is_finished() && !effort.interrupted();
                 budget = if goes_on { solver.work().min(left.saturating_sub(solver.work())) } else { 0 };
+            }
+            if radius == 0 {
+                self.is_swamped = !solver.is_finished();
             }
             let work = solver.work() + WORK_PER_VISIT * graph.edges().len() as u64;
             effort.spend(work);

@@ -13,6 +13,7 @@ mod polish;
 mod quota;
 mod small;
 mod stakes;
+mod standing;
 mod survey;
 mod tips;
 mod visit;
@@ -32,6 +33,7 @@ use crate::tuning::{
 use pass::Pass;
 pub(super) use paused::PausedEndgame;
 use search::Cost;
+pub use standing::Standing;
 use survey::Survey;
 use tips::Goal;
 pub use whole::Rivals;
