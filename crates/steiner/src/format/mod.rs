@@ -5,6 +5,7 @@ mod decimal;
 pub(crate) mod disguise;
 mod exact;
 mod fault;
+mod limits;
 mod line;
 mod model;
 mod numbering;
@@ -23,6 +24,7 @@ mod tolls;
 pub use costs::{Costs, Rounding};
 pub use decimal::{Amount, Scale};
 pub use fault::{Fault, ParseError};
+pub use limits::{MAX_EDGES, MAX_VERTICES};
 pub use model::{LazyModel, Model};
 pub use numbering::Numbering;
 pub use routes::Routes;
@@ -32,9 +34,6 @@ pub use tolls::Tolls;
 
 use crate::graph::{Graph, Vertex};
 use std::sync::Arc;
-
-pub const MAX_VERTICES: u64 = 50_000_000;
-pub const MAX_EDGES: u64 = 100_000_000;
 
 /// What a file says. Edges keep the file's order.
 #[derive(Debug)]
