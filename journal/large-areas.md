@@ -11,10 +11,10 @@ Figures are single runs on a crowded machine, verified. The areas are the cells 
 Now, whenever passes have left 0.6 of the gap, their rows and searches are copied, and that dual goes the way of any other bound (`endgame/standing.rs`). [An earlier branch](hard-places.md) had the same idea.
 With the patches below, one thread shows 47,000 (0.002%) after 31 processor seconds.
 
-We had blamed prizes on junctions for that 0.07%. The same file with its prizes as sites has the same kernel, and the same rounds to the last digit. That comparison had been of two threads with one.
+We had blamed prizes on junctions for that 0.07%. The same file with its prizes as sites has the same kernel, and the same rounds to the last digit. That comparison had been of two threads with one, and two threads show the same 0.071% without prizes.
 
 **The tree was short.** In an area of 22,700 premises the LP was within 400,000 of its end after 13 rounds, and the gap stayed at 2.8 million. The tree and the LP differed in one block of 17,000 to 24,000 edges, and a search
-of that whole support never got past its own root. Ten such searches took 11 billion units of work. The last eight gained 860,000.
+of that whole support never got past its own root. Ten such searches took 11 billion units of work. The last eight gained 860,000 in all.
 
 [Patches](patches.md) solve such a dispute window by window, but had run only among long chains.
 
@@ -27,10 +27,12 @@ of that whole support never got past its own root. Ten such searches took 11 bil
 | 70 and 40,000 | 1,240,000 |
 
 A window must be small enough to be solved. Those runs patched from the first rounds on, and took every window. As released, patches begin once a search of the support has run out of work, and take windows of 20 streets or more,
-so that easy maps do not pay. Six areas of 5,000 to 9,500 premises took the same time with them as without.
+so that easy maps do not pay. Six areas of 5,000 to 9,500 premises took the same time with them as without, and `leipzig-drops` took 38 processor seconds against 42.
+The area of 22,700 had, after 24 processor seconds, a tree 680,000 cheaper than it had without them after 58.
 
 ## What is left
 
 - These areas are still not proved quickly. Nearly all their doubt is one place of 60,000 to 140,000 rows, and a pass over it takes 3 to 7 s. The cells and trials of [that branch](hard-places.md) are the lead.
+- On two threads, an area of 20,600 showed 0.095% after 15 s, 0.041% after 26 and 0.028% after 60. Its shown bound did not rise after 26 s, and only its tree gained.
 - Probing takes the first 4 s of such an area, and removes only a fifth to a third of its edges.
 - No census of all areas has been made, so these are the largest, and perhaps not the slowest.

@@ -19,7 +19,7 @@ Figures are single runs on one thread of a busy machine, verified.
 | **Insides are trimmed first,** if that removes a fifth of the edges, and again after rooting. A trim only deletes edges, so probing can follow. It replaces the trim of groups with 1,000 edges, which came after probing (550fb3df) | The cabinets are proved in 14 s, and had no bound after 690. 117,000 edges are left, and the LP takes 1.4 s |
 | A trim reads only a vertex's streets. Solver and checker both went through all its sites, up to 450, once for each of them | Not measured by itself |
 | **A large map with a reach is rooted first.** Rim points had made that reduction look a hundred times dearer than it is | Porto: a checked bound at 14 s. At 40 s the plan costs 1,244,974 and the bound is 817,780. It had 1,341,719 and 0 |
-| An ascent among wide sites ends after 2 billion units of work, and 1,000 more for each edge. Porto's took 17.7 billion | Neither map reaches it any more. It is there for the next shape |
+| An ascent among wide sites ends after 2 billion units of work, and 1,000 more for each edge. Porto's took 17.7 billion | Not measured by itself. It is there for the next shape |
 
 The checker has no new rule. It keeps each vertex's streets for as long as trims with one anchor follow each other, and removes a leaf's edges in the order that it always did.
 
@@ -27,6 +27,6 @@ The checker has no new rule. It keeps each vertex's streets for as long as trims
 
 - Twelve of the cabinets' 14 s go before the LP, to reading, copying and trimming 8.4 million edges, and 4.4 s are the kernel's. The import could spare them: it lists insides as far from an exchange as
   that one's longest edge, where edges to the ends of those would do.
-- Porto is 34% open at 40 s. We guessed that rooting would let the trim take most of its edges, and it took none: rooting keeps 13,900 places, and less than a fifth of the edges could go.
+- Porto is 34% open at 40 s, and 17% at 90. We guessed that rooting would let the trim take most of its edges, and it took none: rooting keeps 13,900 places, and too few edges could go.
   It needs a second rooting, from the LP's dual and its better tree.
 - Only the loops of probing were given new polls. The gaps between polls were not sampled again as in [stopping](stopping.md).
