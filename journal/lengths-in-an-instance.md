@@ -42,6 +42,12 @@ All three were found by reading, before the first run.
 - The ends of a forced route that are no sites have no limit.
 - `--no-verify` is raised to verifying, since the search closes no node without the checker.
 
+## Measured
+
+Single runs on a loaded machine. On Prince Edward Island, with an exchange for 3,000 premises and a limit of 20 km, 2,044 sites are too far.
+The import takes 4.3 s in place of 3.2, and the file grows from 31.2 to 33.2 MB. Packed, Lauf grows from 330 to 437 kB, since lengths are
+packed as plain text. They could be predicted from the places, as costs are. That needs a new packed format, and was not done.
+
 ## Not done
 
 With a reach, a site that is served from another site's drop is measured to the end of that drop, and not to where the drop enters its circle.

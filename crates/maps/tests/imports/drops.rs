@@ -305,3 +305,25 @@ fn a_site_that_cable_may_pass_through_is_a_plan_by_itself_with_a_reach_too() {
         assert!(plan.what_if(json!({"force": [road]})).cost > 900.0);
     }
 }
+
+/// A line from the house's south-east corner passes the gap, to any foot from 10 to 27 m east.
+#[test]
+fn a_drop_leaves_a_yard_by_its_only_gap() {
+    let house = area([-5.0, 100.0], [5.0, 110.0], json!({}));
+    let walls = [
+        [[-32.0, 78.0], [6.0, 80.0]],
+        [[10.0, 78.0], [32.0, 80.0]],
+        [[-32.0, 78.0], [-30.0, 132.0]],
+        [[30.0, 78.0], [32.0, 132.0]],
+        [[-32.0, 130.0], [32.0, 132.0]],
+    ];
+    let town = Town {
+        roads: lines(&[&[[-2e3, 0.0], [2e3, 0.0]]]),
+        sites: layer([point([0.0, 0.0], json!({})), house]),
+        avoid: Some(layer(walls.map(|[from, to]| area(from, to, json!({}))))),
+        ..Town::default()
+    };
+    known::fails("a-drop-misses-a-narrow-gap", "out of reach", || {
+        assert!(town.plan().found("unreachable").is_empty(), "the house is out of reach");
+    });
+}
