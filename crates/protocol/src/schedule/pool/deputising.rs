@@ -6,6 +6,7 @@
 
 use super::Pool;
 use super::deputies::{Deputy, Duty};
+use super::division::threads_elsewhere;
 use super::means::within_memory;
 use super::task::Task;
 use super::tasks::dispatch::Dispatch;
@@ -34,13 +35,14 @@ impl Pool {
             let Some(job) = jobs.get(id).filter(|job| job.fit.is_large()) else { continue };
             let former = former.remove(&id);
             let least = if former.is_some() { HELPERS_TO_KEEP_A_DEPUTY } else { HELPERS_FOR_A_DEPUTY };
-            let stays =
-                former.as_ref().filter(|it| helpers >= least && out.since(it.heard) < out.timing.probe());
+            // A presolve that is short of memory is told of no helpers, and may post tasks all the same.
+            let is_worth_it = threads_elsewhere(overlay, out) >= least * jobs.running().count();
+            let stays = former.as_ref().filter(|it| is_worth_it && out.since(it.heard) < out.timing.probe());
             let Some(mut deputy) = stays.map(|it| Deputy { generation, helpers, ..*it }).or_else(|| {
                 former.iter().for_each(|it| out.send(it.peer, Body::Tasks(id, Tasks::Dismissal)));
                 let peer = next_candidate(job, former.as_ref().map(|it| it.peer), overlay, out)?;
                 let new = Deputy { peer, heard: out.now(), next_call: out.now(), generation, helpers };
-                (helpers >= least).then_some(new)
+                is_worth_it.then_some(new)
             }) else {
                 continue;
             };
