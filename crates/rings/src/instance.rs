@@ -5,6 +5,7 @@ use crate::layout::Layout;
 use crate::lp::Program;
 use crate::plan::{self, Plan};
 use crate::presolve::Presolver;
+use crate::trees::Trees;
 use crate::tuning::BYTES_PER_EDGE;
 use proof::rings::{Point, Trenches};
 use search::{Context, Cost, Failure, Presolved, Slice, Unrounded};
@@ -91,11 +92,13 @@ struct Waiting {
     instance: Instance,
     seed: u64,
     begun: Option<Presolver>,
+    /// They come before the root, unless another has made a draft.
+    trees: Option<Trees>,
 }
 
 impl Waiting {
     fn begin(&mut self, stop: crate::Stop) -> Result<&mut Presolver, Failure> {
-        let Self { instance, seed, begun } = self;
+        let Self { instance, seed, begun, .. } = self;
         if let Some(presolver) = begun {
             return Ok(presolver);
         }
@@ -109,10 +112,18 @@ impl Waiting {
 
 impl search::Presolver for Waiting {
     fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        if let Some(trees) = self.trees.take() {
+            self.begin(&|| context.interrupted())?.exchange(context);
+            self.trees = trees.run(&self.instance.map, threads, context)?;
+            if !context.interrupted() {
+                return Ok(Slice::Paused);
+            }
+        }
         self.begin(&|| context.interrupted())?.run(threads, context)
     }
 
     fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        self.trees = None;
         self.begin(&|| true)?.follow(draft)
     }
 }
@@ -137,7 +148,10 @@ impl search::Instance for Instance {
 
     fn presolver(&self, seed: u64) -> Box<dyn search::Presolver> {
         match self.has_solution() {
-            true => Box::new(Waiting { instance: self.clone(), seed, begun: None }),
+            true => {
+                let trees = Trees::new(self.file.clone(), self.file.offset().saturating_sub(self.offset()));
+                Box::new(Waiting { instance: self.clone(), seed, begun: None, trees })
+            }
             false => Box::new(Presolved::Infeasible),
         }
     }

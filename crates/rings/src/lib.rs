@@ -12,7 +12,10 @@ mod lp;
 mod node;
 mod plan;
 mod presolve;
+mod pseudocosts;
 mod root;
+mod skeleton;
+mod trees;
 mod tuning;
 mod window;
 

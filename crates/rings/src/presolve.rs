@@ -37,6 +37,11 @@ impl Presolver {
         }
     }
 
+    /// Gives the engine what it lacks, and takes its plan if that is better.
+    pub fn exchange(&self, context: &mut dyn Context) {
+        exchange(&self.program, &self.shared, context);
+    }
+
     /// Returns whether the root has ended.
     fn work(&mut self, threads: usize, context: &mut dyn Context) -> Result<bool, Failure> {
         let Self { program, root, shared, .. } = self;
@@ -125,9 +130,9 @@ fn exchange(program: &Program, shared: &Shared, context: &mut dyn Context) {
 
 impl search::Presolver for Presolver {
     fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
-        exchange(&self.program, &self.shared, context);
+        self.exchange(context);
         let has_ended = self.work(threads.max(*context.threads().start()), context)?;
-        exchange(&self.program, &self.shared, context);
+        self.exchange(context);
         let is_done = has_ended || context.interrupted() && !context.wants_pause();
         if !is_done && self.spent < self.due {
             return Ok(Slice::Paused);

@@ -25,6 +25,12 @@ pub const ROOT_STALL: f64 = 0.03;
 pub const NODE_STEPS: u32 = 150;
 /// Rounds at a node: at least, while it may yet close, and while there is nothing to branch on.
 pub const NODE_ROUNDS: [u32; 3] = [3, 12, 60];
+/// The most doubtful columns that a node may branch on.
+pub const CANDIDATES: usize = 100;
+/// It tries so many of those that have no pseudocosts yet, and so many of the best that have.
+pub const TRIALS: [usize; 2] = [8, 2];
+/// Steps for each side of a trial. Fewer do not carry a change round a ring.
+pub const TRIAL_STEPS: u32 = 100;
 /// The LPs of a cursor's ancestors may have so many columns in all.
 pub const SAVED_COLUMNS: usize = 10_000_000;
 
@@ -34,6 +40,14 @@ pub const WINDOW_SIZES: [usize; 2] = [120, 400];
 pub const WINDOW_WORK: u64 = 400_000_000;
 /// The share of a search's work that goes to windows.
 pub const WINDOW_SHARE: f64 = 0.1;
+
+/// What each run of the plain solver may take. A map of roads is proved in less, and a harder one has a good tree by then.
+pub const PLAIN_SECONDS_PER_EDGE: f64 = 3e-4;
+
+/// What choosing the rings for its tree may take, in about nanoseconds.
+pub const SKELETON_WORK_PER_EDGE: u64 = 100_000;
+/// The tree's own edges cost this many times less there. Free ones would leave the LP with many ties.
+pub const TREE_DISCOUNT: u64 = 20;
 
 /// The rows that are known from the start, the LP and its copies.
 pub const BYTES_PER_EDGE: u64 = 2_000;

@@ -75,14 +75,9 @@ pub fn improve(
     let mut has = Vec::from_iter((0..best.has.len()).map(|edge| best.has[edge] && !is_open(edge)));
     let (small, origins) = contracted(map, &has, &is_inside);
     let before = Vec::from_iter(origins.iter().map(|&edge| f64::from(best.has[edge])));
-    let Some(first) = heuristic::guided(&small, &before, stop) else { return (None, 0) };
-    let program = Program::new(small.into());
-    let mut search =
-        Search { lp: Lp::new(&program, first.cost), best: first, code: Vec::new(), left: WINDOW_WORK };
-    let budget = search.left;
-    search.run(&program, seed, stop);
-    let work = budget - search.left + 200 * has.len() as u64;
-    origins.iter().zip(&search.best.has).for_each(|(&edge, &is_laid)| has[edge] |= is_laid);
+    let Some((found, work)) = solve(small, &before, [12, WINDOW_WORK], seed, stop) else { return (None, 0) };
+    let work = work + 200 * has.len() as u64;
+    origins.iter().zip(&found.has).for_each(|(&edge, &is_laid)| has[edge] |= is_laid);
     if has == best.has {
         return (None, work);
     }
@@ -93,6 +88,27 @@ pub fn improve(
         )
     };
     (better.map(change), work)
+}
+
+/// The best plan that so many rounds at the root and a search find within a budget, with the work that they took.
+pub fn solve(
+    map: Trenches,
+    guide: &[f64],
+    [rounds, budget]: [u64; 2],
+    seed: u64,
+    stop: Stop,
+) -> Option<(Layout, u64)> {
+    let (first, program) = (heuristic::guided(&map, guide, stop)?, Program::new(map.into()));
+    let mut search =
+        Search { lp: Lp::new(&program, first.cost), best: first, code: Vec::new(), left: budget };
+    for round in 0..rounds {
+        if !search.best.closes(&search.lp) && search.lp.work < budget / 2 && !stop() {
+            search.lp.renew_rows(&program, seed ^ round, stop);
+            search.lp.step(&program, ROOT_STEPS[0], search.best.cost as f64, stop);
+        }
+    }
+    search.visit(&program, seed, stop);
+    Some((search.best, budget - search.left))
 }
 
 /// The window and the `rest` of the plan as a map of their own, with the edge that each of its edges stands for.
@@ -191,16 +207,6 @@ impl Judge for Layout {
 }
 
 impl Search {
-    fn run(&mut self, program: &Program, seed: u64, stop: Stop) {
-        for round in 0..12 {
-            if !self.best.closes(&self.lp) {
-                self.lp.renew_rows(program, seed ^ round, stop);
-                self.lp.step(program, ROOT_STEPS[0], self.best.cost as f64, stop);
-            }
-        }
-        self.visit(program, seed, stop);
-    }
-
     fn visit(&mut self, program: &Program, seed: u64, stop: Stop) {
         self.lp.enter(program, &self.code);
         let verdict = node::bound(program, &mut self.lp, search::mix(seed ^ self.left), &mut self.best, stop);

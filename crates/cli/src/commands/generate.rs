@@ -26,9 +26,17 @@ pub struct Args {
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u32).range(1..=20))]
     hardness: u32,
 
+    /// How many of the towns need two routes that share no trench, or `all`
+    #[arg(long, value_name = "N|all", value_parser = count_or_all)]
+    protect: Option<usize>,
+
     /// The instance file to write [default: standard output]
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
+}
+
+fn count_or_all(text: &str) -> Result<usize, std::num::ParseIntError> {
+    if text == "all" { Ok(usize::MAX) } else { text.parse() }
 }
 
 pub fn run(args: Args) -> Result<Exit> {
@@ -40,7 +48,7 @@ pub fn run(args: Args) -> Result<Exit> {
         cores: args.cores as usize,
         hardness: args.hardness as usize,
     };
-    let map = recipe.generate();
+    let map = recipe.protecting(args.protect.unwrap_or(0).min(recipe.towns));
     match &args.output {
         Some(path) => {
             crate::output::write(path, |out| out.write_all(map.file.as_bytes()))?;

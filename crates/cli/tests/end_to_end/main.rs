@@ -29,6 +29,7 @@ mod requests;
 mod resuming;
 mod retiring;
 mod revoking;
+mod rings;
 mod saves;
 mod shares;
 mod sick;

@@ -5,6 +5,7 @@ mod cores;
 mod places;
 mod roads;
 
+use crate::limits;
 use crate::read::site::Demand;
 use crate::towns::network::{Network, Town};
 use rand::SeedableRng;
@@ -31,6 +32,11 @@ pub struct Generated {
 
 impl Recipe {
     pub fn generate(&self) -> Generated {
+        self.protecting(0)
+    }
+
+    /// The same map, in which so many of the towns need two routes.
+    pub fn protecting(&self, count: usize) -> Generated {
         let random = &mut Pcg64::seed_from_u64(self.seed);
         let country = places::Country::new(self.towns, random);
         let town = |(number, &position)| Town {
@@ -47,6 +53,11 @@ impl Recipe {
         let note = format!(
             "An invented map: gridwise generate --seed {seed} --towns {towns} --junctions {junctions} --cores {cores} --hardness {hardness}"
         );
-        Generated { summary: network.summary(), file: network.draft(vec![note]).file(&format!("map-{seed}")) }
+        let note = if count > 0 { format!("{note} --protect {count}") } else { note };
+        let (summary, mut draft) = (network.summary(), network.draft(vec![note]));
+        draft.protected.extend(rand::seq::index::sample(random, *towns, count.min(*towns)));
+        limits::impose(&mut draft, None)
+            .expect("every town must be served, so any can stand for an exchange");
+        Generated { summary, file: draft.file(&format!("map-{seed}")) }
     }
 }

@@ -4,6 +4,7 @@ use crate::agreement::{certified, checked};
 use crate::maps::Map;
 use proof::format::{Record, RingRecord, RingRow};
 use proof::frame;
+use proof::rings::{PassedRow, Trenches};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64;
 
@@ -23,7 +24,32 @@ fn random_row(map: &Map, rng: &mut Pcg64) -> RingRow {
     }
 }
 
-/// The forger climbs: he keeps each change of a price that raises the bound.
+/// The best bound that the checker grants along subgradient steps, which aim above the optimum.
+fn climb(map: &Trenches, rows: &[PassedRow], optimum: u64) -> u64 {
+    let (columns, mut prices, mut best) =
+        (Vec::from_iter(proof::rings::columns(map)), vec![0.0; rows.len()], 0);
+    for step in 0..600 {
+        let whole =
+            Vec::from_iter(rows.iter().zip(&prices).map(|(row, price)| (row, (price * 256.0) as u64)));
+        best = best.max(proof::rings::bound(map, &[], 8, &whole).unwrap());
+        let mut reduced = Vec::from_iter(columns.iter().map(|column| column.0 as f64));
+        for (row, price) in rows.iter().zip(&prices) {
+            row.terms()
+                .iter()
+                .for_each(|&(column, factor)| reduced[column as usize] -= price * f64::from(factor));
+        }
+        let value = |own: usize| {
+            i32::from(*if reduced[own] < 0.0 { columns[own].1.end() } else { columns[own].1.start() })
+        };
+        for (row, price) in rows.iter().zip(&mut prices) {
+            let sum: i32 = row.terms().iter().map(|&(column, factor)| factor * value(column as usize)).sum();
+            let length = (optimum + 2) as f64 / f64::from(100 + 10 * step);
+            *price = (*price + length * f64::from(row.least() - sum)).max(0.0);
+        }
+    }
+    best
+}
+
 #[test]
 fn no_prices_on_any_rows_show_more_than_the_optimum() {
     let mut reached = 0;
@@ -35,16 +61,7 @@ fn no_prices_on_any_rows_show_more_than_the_optimum() {
         let rows = Vec::from_iter(
             (0..200).filter_map(|_| proof::rings::pass(trenches, random_row(&map, &mut rng)).ok()),
         );
-        let (mut prices, mut best) = (Vec::from_iter(rows.iter().map(|row| (row, 0u64))), 0);
-        for _ in 0..6000 {
-            let (row, change) = (rng.random_range(0..rows.len()), rng.random_range(-2..=2));
-            let before = prices[row].1;
-            prices[row].1 = before.saturating_add_signed(change);
-            match proof::rings::bound(trenches, &[], 0, &prices).unwrap() {
-                bound if bound >= best && bound > 0 => best = bound,
-                _ => prices[row].1 = before,
-            }
-        }
+        let best = climb(trenches, &rows, optimum);
         assert!(best <= optimum, "seed {seed}: {best} is above {optimum}");
         reached += usize::from(best == optimum && best > 0);
     }
