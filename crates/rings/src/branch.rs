@@ -3,7 +3,6 @@
 use crate::layout::Layout;
 use crate::lp::{Lp, Program, literals};
 use crate::node::{self, Judge, Verdict};
-use crate::pseudocosts::Pseudocosts;
 use crate::root::Shared;
 use crate::tuning::{SAVED_COLUMNS, WINDOW_SHARE, WINDOW_SIZES};
 use proof::format::{Record, RingRecord};
@@ -21,7 +20,6 @@ pub struct Tree {
     pub first: Layout,
     pub bound: Cost,
     pub windows: Shared,
-    pub pseudocosts: Pseudocosts,
     pub is_certifying: bool,
 }
 
@@ -135,13 +133,8 @@ impl search::Cursor for Cursor {
         let mut checker = Checker { program, code: &self.code, context: &context, receipt: Receipt::BLANK };
         let stop = || context.borrow().interrupted();
         self.lp.enter(program, &self.code);
-        let mut verdict = node::bound(program, &mut self.lp, seed, &mut checker, &stop);
+        let verdict = node::bound(program, &mut self.lp, seed, &mut checker, &stop);
         let is_closed = matches!(verdict, Verdict::Closed) || checker.closes(&self.lp);
-        if let (Verdict::Split(decision), false) = (&mut verdict, is_closed) {
-            let better =
-                self.tree.pseudocosts.choose(program, &mut self.lp, &self.code, checker.cutoff(), &stop);
-            *decision = better.unwrap_or(*decision);
-        }
         (self.receipt, self.last_work) = (checker.receipt, std::mem::take(&mut self.lp.work).max(1));
         self.owed += WINDOW_SHARE * self.last_work as f64;
         context.borrow_mut().raise_bound(self.receipt.claim());

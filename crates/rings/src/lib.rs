@@ -12,7 +12,6 @@ mod lp;
 mod node;
 mod plan;
 mod presolve;
-mod pseudocosts;
 mod root;
 mod skeleton;
 mod trees;

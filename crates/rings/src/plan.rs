@@ -22,8 +22,7 @@ impl Plan {
         let (bound, is_certifying) =
             (root::checked(&program, &root), file.settings().assurance == Assurance::Certify);
         let windows = Shared::new(&program, first.clone(), bound);
-        let pseudocosts = Default::default();
-        let tree = Tree { program: program.clone(), root, first, bound, windows, pseudocosts, is_certifying };
+        let tree = Tree { program: program.clone(), root, first, bound, windows, is_certifying };
         Ok(Self { file, program, parts: [Arc::new(tree)] })
     }
 

@@ -25,12 +25,6 @@ pub const ROOT_STALL: f64 = 0.03;
 pub const NODE_STEPS: u32 = 150;
 /// Rounds at a node: at least, while it may yet close, and while there is nothing to branch on.
 pub const NODE_ROUNDS: [u32; 3] = [3, 12, 60];
-/// The most doubtful columns that a node may branch on.
-pub const CANDIDATES: usize = 100;
-/// It tries so many of those that have no pseudocosts yet, and so many of the best that have.
-pub const TRIALS: [usize; 2] = [8, 2];
-/// Steps for each side of a trial. Fewer do not carry a change round a ring.
-pub const TRIAL_STEPS: u32 = 100;
 /// The LPs of a cursor's ancestors may have so many columns in all.
 pub const SAVED_COLUMNS: usize = 10_000_000;
 

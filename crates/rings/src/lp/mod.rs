@@ -118,23 +118,6 @@ impl Lp {
         (0..program.map.edges().len() as u32).map(|edge| usage(edge).iter().sum()).collect()
     }
 
-    /// The Lagrangian at the values and the duals. Long before either is right, it is near the optimum.
-    pub fn estimate(&self) -> f64 {
-        let constant: f64 = self.rows.iter().map(|row| row.dual * f64::from(row.passed.least())).sum();
-        constant + self.reduced.iter().zip(&self.values).map(|(cost, value)| cost * value).sum::<f64>()
-    }
-
-    /// The columns whose values are worth a branch, the most urgent first.
-    pub fn fractional(&self, program: &Program) -> Vec<u32> {
-        let doubt = |column: u32| self.values[column as usize].min(1.0 - self.values[column as usize]);
-        let mut columns =
-            Vec::from_iter((0..self.values.len() as u32).filter(|&own| doubt(own) > FRACTIONAL));
-        columns.sort_by_cached_key(|&own| {
-            std::cmp::Reverse((doubt(own).powi(2) * program.urgency(own as usize)).to_bits())
-        });
-        columns
-    }
-
     /// The column to branch on, and whether its value is fractional. `None` if all are fixed.
     pub fn doubtful(&self, program: &Program) -> Option<(Decision, bool)> {
         let urgency = |column: usize| {
