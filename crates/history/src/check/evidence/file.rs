@@ -32,6 +32,9 @@ pub struct Graph {
     prizes: Vec<(u32, Cost)>,
     roots: Vec<u32>,
     groups: HashSet<u32>,
+    protected: Vec<u32>,
+    /// With those that are parallel and cost the same.
+    listed: Vec<Edge>,
 }
 
 impl File {
@@ -70,15 +73,17 @@ impl Graph {
             match (section.as_str(), &line.split_whitespace().collect::<Vec<_>>()[..]) {
                 (_, ["section", name, ..]) => section = name.to_string(),
                 ("graph", ["e", from, to, cost, ..]) => {
-                    graph.edges.insert(undirected((number(from)?, number(to)?, number(cost)?)));
+                    graph.listed.push(undirected((number(from)?, number(to)?, number(cost)?)));
                 }
                 ("terminals", ["t", terminal, ..]) => graph.terminals.push(number(terminal)?),
                 ("terminals", ["tp", site, prize, ..]) => graph.prizes.push((number(site)?, number(prize)?)),
                 ("terminals", ["rootp", root, ..]) => graph.roots.push(number(root)?),
                 ("groups", ["g", site, ..]) => graph.groups.extend([number::<u32>(site)?]),
+                ("protection", ["p", site, ..]) => graph.protected.push(number(site)?),
                 _ => {}
             }
         }
+        graph.edges.extend(&graph.listed);
         require!(graph.terminals.len() + graph.prizes.len() + graph.roots.len() > 0, "it has no terminals");
         Ok(graph)
     }
@@ -115,11 +120,35 @@ impl Graph {
         for vertex in self.terminals.iter().chain(tree.iter().map(|edge| &edge.0)) {
             require!(reached.contains(vertex), "its edges do not connect vertex {vertex}");
         }
-        require!(tree.len() + starts.len() == reached.len(), "its edges have a cycle");
+        if self.protected.is_empty() {
+            require!(tree.len() + starts.len() == reached.len(), "its edges have a cycle");
+        } else {
+            self.check_cuts(tree, &starts, &reached)?;
+        }
         let forgone = self.prizes.iter().filter(|(site, _)| !reached.contains(site)).map(|&(_, prize)| prize);
         let total =
             tree.iter().map(|edge| edge.2).chain(forgone).try_fold(Cost::default(), Cost::checked_add);
         require!(total == Some(cost), "its edges do not add up to its cost");
+        Ok(())
+    }
+
+    /// A cut may part a protected site only if it is a drop, or parts the whole map too.
+    fn check_cuts(&self, plan: &[Edge], starts: &[u32], served: &HashSet<u32>) -> Result<(), String> {
+        let without = |edges: &[Edge], cut: Edge| {
+            let place = edges.iter().position(|&edge| undirected(edge) == cut);
+            self.reachable(starts, (0..).zip(edges).filter(|own| Some(own.0) != place).map(|own| own.1))
+        };
+        for cut @ (from, to, _) in plan.iter().copied().map(undirected) {
+            let lit = without(plan, cut);
+            let dark = self.protected.iter().find(|site| served.contains(site) && !lit.contains(site));
+            if let Some(site) = dark.filter(|_| !self.groups.contains(&from) && !self.groups.contains(&to)) {
+                let map = without(&self.listed, cut);
+                require!(
+                    !map.contains(&from) || !map.contains(&to),
+                    "a cut of {from}-{to} parts the protected {site}"
+                );
+            }
+        }
         Ok(())
     }
 
@@ -131,7 +160,9 @@ impl Graph {
         let is_plain = |vertex: &u32| !self.groups.contains(vertex);
         let best = self.prizes.iter().filter(|(site, _)| is_plain(site)).max_by_key(|&&(_, prize)| prize);
         let ends = tree.iter().flat_map(|&(from, to, _)| [from, to]);
-        let mut choices = self.terminals.iter().copied().chain(ends).chain(best.map(|&(site, _)| site));
+        let anchors = self.protected.iter().filter(|site| self.terminals.contains(site));
+        let mut choices =
+            anchors.chain(&self.terminals).copied().chain(ends).chain(best.map(|&(site, _)| site));
         choices.find(is_plain).into_iter().collect()
     }
 
@@ -190,6 +221,16 @@ mod tests {
         assert_eq!(fault("RootP 1;RootP 5;T 2;T 4", &[1, 4], 9), "");
         assert!(fault("RootP 1;TP 4 20;TP 5 20", &[4], 8).contains("do not connect"));
         assert!(fault("TP 1 20;TP 5 20", &[1, 4], 9).contains("do not connect"));
+    }
+
+    #[test]
+    fn a_protected_site_survives_each_cut_that_the_map_does() {
+        let file = "SECTION Graph\nE 1 2 1\nE 2 3 1\nE 1 3 1\nE 3 4 1\nSECTION Terminals\nRootP 1\nT 4\nSECTION Protection\nP 4";
+        let plan = [(3, 4), (1, 3), (1, 2), (2, 3)].map(|(from, to)| (from, to, Cost::from(1)));
+        let check =
+            |count: usize| File::parse(file).unwrap().check_tree(&plan[..count], Cost::from(count as u64));
+        assert_eq!(check(4), Ok(()));
+        assert!(check(3).unwrap_err().contains("1-3 parts the protected 4"));
     }
 
     #[test]
