@@ -1,6 +1,6 @@
 # The largest areas of a country
 
-**Problem.** A country is divided into areas, and its rounds wait for the few largest: 15,000 to 26,000 premises on a dense grid of streets. An area of 5,000 to 9,500 premises is proved in 1.4 to 4
+**Problem.** A country is divided into areas, and its rounds wait for the few largest: 15,000 to 26,000 premises on a dense grid of streets. Most areas of 5,000 to 9,500 premises are proved in 1.4 to 4
 processor seconds, or about 0.4 ms a premise. One of 18,000 took 144 s, and showed a gap of 0.07% for most of that time.
 
 Figures are single runs on a crowded machine, verified. The areas are the cells of the nearest exchange in an invented country of a million premises. Gaps are in hundredths of a unit of cost.
@@ -30,9 +30,32 @@ A window must be small enough to be solved. Those runs patched from the first ro
 so that easy maps do not pay. Six areas of 5,000 to 9,500 premises took the same time with them as without, and `leipzig-drops` took 38 processor seconds against 42.
 The area of 22,700 had, after 24 processor seconds, a tree 680,000 cheaper than it had without them after 58.
 
+## A census
+
+All 462 areas with both changes, each on one thread and for at most 30 s. They have no prices on their borders.
+
+| Premises | Areas | Their premises | Processor seconds | The slowest | Still open |
+|---|---|---|---|---|---|
+| Under 1,000 | 209 | 108,000 | 14 | 0.2 | 0 |
+| To 3,000 | 174 | 300,000 | 51 | 1.4 | 0 |
+| To 6,000 | 43 | 176,000 | 43 | 3.2 | 0 |
+| To 10,000 | 16 | 121,000 | 75 | Open | 1 |
+| To 15,000 | 13 | 168,000 | 345 | Open | 11 |
+| More | 7 | 128,000 | 210 | Open | 7 |
+
+The median takes 0.15 s, and the 90th percentile 1.3. **The tail is a cliff at about 10,000 premises:** below 6,000 a premise takes 0.2 ms, and above 10,000 hardly any area closes.
+
+| Premises | Shown gap before both changes | With them |
+|---|---|---|
+| 13,072, after 30 s | 3,300,000 | 1,410,000 |
+| 14,543 | 2,010,000 | 1,500,000 |
+| 15,126 | 2,280,000 | 1,710,000 |
+| 19,366 | 1,480,000 | 1,090,000 |
+| 16,019, after 45 s | 9,210,000 | 4,220,000 |
+
 ## What is left
 
 - These areas are still not proved quickly. Nearly all their doubt is one place of 60,000 to 140,000 rows, and a pass over it takes 3 to 7 s. The cells and trials of [that branch](hard-places.md) are the lead.
 - On two threads, an area of 20,600 showed 0.095% after 15 s, 0.041% after 26 and 0.028% after 60. Its shown bound did not rise after 26 s, and only its tree gained.
 - Probing takes the first 4 s of such an area, and removes only a fifth to a third of its edges.
-- No census of all areas has been made, so these are the largest, and perhaps not the slowest.
+- In the worst area, of 16,000, passes gain next to nothing, while patches still gain in nearly every one. The tree should get the passes' work for as long as that lasts.
