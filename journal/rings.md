@@ -55,6 +55,13 @@ Each node tried eight new columns and two known ones both ways, by 100 steps, an
 
 It leaves a third of the nodes, and each costs three times as much. It finds good plans later, since those come of nodes. It may win on a tree of millions, where few columns are new.
 
+## What was checked
+
+- HiGHS agreed on 85 maps of 25 and 40 towns, with drops, prizes, free edges and 0 to 3 exchanges, and each certificate passed. They took 3 s against its 82, but nearly all closed at the root, so they say little of the branching.
+- 200 towns, all protected, on three peers of which one was killed every 5 s, beside other jobs: the optimum of one machine, a certificate of 12 MB that passed, and no promise broken.
+  An earlier run had failed twice over. The checker of histories took each ring for a broken promise, and now cuts each edge of a plan instead. And a peer's count of the jobs that it holds fell below 0 as it placed them, which that later run did not show.
+- Prince Edward Island, with 116 of 58,234 premises protected, is within 2.2% of the plain bound after 75 s.
+
 ## Still open
 
 - The targets are not met, or not measured on 32 cores: 0.05 to 0.2% at 6,000 towns in 120 s, and proofs at 300 and 500 towns. With a tenth of 6,000 protected, one thread is at 2.7% after 60 s. 300 towns with a tenth protected are proved in 10 s.
