@@ -47,6 +47,22 @@ A wrong guess was that the search for drops mattered most. It is 40% of the proc
 ### Existing cable
 
 Prince Edward Island took 1.2 s, and 7.5 s with its own plan as `--existing`. The plan has three times as many features as the map has roads. 2.5 s went on serial passes that each parsed every cable's attributes again, and 1.3 s on links between cable and roads. Both now use all threads.
+That was not enough. The ratio is still about five, since the features are still parsed a dozen times, and joining the lines is serial. Parsing each once is the next step.
+
+## Where it stands
+
+Three runs of each, in turn, on four cores of a busy machine. The new build has no link-time optimisation, and 0.5 has.
+
+| | 0.5, seconds | GB | Now, seconds | GB |
+|---|---|---|---|---|
+| Import of a million premises | 10.9, 12.0, 13.5 | 2.38 | 10.5, 11.2, 11.2 | 1.91 |
+| Their GeoPackage, now with its index, and their bill | 18.7, 21.4, 22.0 | 3.06 | 9.4, 10.1, 10.8 | 2.23 |
+| Import of Prince Edward Island | 0.84, 1.11, 1.33 | 0.30 | 0.97, 0.98, 1.00 | 0.22 |
+| The same with its plan as `--existing` | 6.1, 7.2, 7.3 | 0.63 | 4.1, 4.7, 4.9 | 0.55 |
+| The GeoPackage of 6,000 premises | 0.19, 0.22, 0.23 | 0.11 | 0.17, 0.17, 0.18 | 0.10 |
+
+On four cores the import's gain in time is within the noise, since what was taken off one thread is little beside the search for drops. **Ten million premises have not been run, and nothing has on 32 cores.**
+By the serial shares above, each would take about a minute there, with 19 and 22 GB. Of the plan's serial time, most is now the reading of the instance and the check of the answer.
 
 ## Pieces
 
