@@ -34,6 +34,28 @@ Simulated, in one draw (`sim/src/tests/deputies.rs`): 18 peers, a parse of 10 s,
 
 In that scene no gateway has parsed the file, since no tree comes before the end. So it flatters the deputy. Adoption of running tasks was not measured by itself.
 
+On real processes: a million invented premises, 30 peers of one thread on 32 idle cores, shaped links, and a limit of 145 s. **One run each.** The builds are 7c9395d2 and be7ab5ee, so the second also has [smaller tasks](slow-links.md).
+
+```sh
+gridwise bench table.csv --local-fleet 3x10 --shaped --gap 0.01% --time-limit 145 --kills 100 --kill-every 20 --kill-busiest --wipe
+```
+
+| | Before, seven deaths | After, seven deaths | After, no death |
+|---|---|---|---|
+| The plan's cost at the limit, in millions | 1,773.5 | 1,761.9 | 1,761.7 |
+| Its bound | None | None | None |
+| Planners that went through the first round of windows | 5 | 3 | 2 |
+| Busy threads | 8.0 | 13.6 | 12.0 |
+| MB between sites | 437 | 239 | 217 |
+| MiB at the largest peer | 2,981 | 2,883 | 2,720 |
+
+Before, each successor began at the first bookmark and died soon after, so the job hardly moved. Now deaths cost it little. **But no round of areas ended in any run, so the target of 0.01% in 150 s was missed, with or without deaths.**
+Most of the time went to rounds of windows, which left over half of the threads idle. The job was acknowledged after 15 s.
+
+**A takeover by mistake.** With no death, the deputy took over after 28 s, just as the first large tree was offered. The likely cause is that the planner's protocol thread stood still to verify it. Both planners then logged rounds until the end.
+
+**A wrong guess.** At first a deputy was appointed by the helpers that the presolve is told of. With 7 GiB a peer that is none, though areas are posted all the same. No deputy came, and a death cost 17 s until the last round had been replayed, on crowded cores.
+
 ## Keepers that parse nothing
 
 Every keeper parsed every file, to verify its trees: 15 of 30 peers, at 1.75 GB each for a million premises. A keeper that lacks the file already took trees on the sender's word, once two sites had stored it.
@@ -43,6 +65,7 @@ The cost: a client that asks such a peer for the edges waits for its parse.
 
 ## What is left
 
+- Trees are verified on the protocol's thread, which should move to another.
 - The deputy is in the planner's site. If the whole site dies, a gateway abroad starts from the last draft that crossed.
 - A bookmark leaves out the rehearsals' state and the hard areas' checkpoints, so a deputy that follows one posts other windows than its planner. It finds the outputs of areas, and repeats the rehearsals since the bookmark.
 - If a presolver's steps depended on outputs alone, each site could have a deputy that cuts its own tasks. Only names and outputs would then cross.

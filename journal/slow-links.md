@@ -23,9 +23,11 @@ Two predictors for the upper end, one for junctions and one for sites, saved 1 t
 
 The host compresses any message between sites that is longer than a packet. That is for trees, ledgers and the plain solver's drafts and blocks. It is in the host, so the simulator's links carry whole messages, and err on the slow side.
 
+Together they took a million premises on 30 peers [from 437 MB to 239](deputy.md#measured) in 145 s, in which more was done too. The two were not measured apart, nor from the deputy.
+
 ## Not built
 
 | | Why |
 |---|---|
-| Content-defined chunks, so that only a draft's changed pieces cross | Both solvers renumber their vertices between drafts, and the areas' bookmark is compressed. Hardly a chunk would recur |
+| Content-defined chunks, so that only a draft's changed pieces cross | Both solvers renumber their vertices between drafts, and the areas' bookmark is compressed. So hardly a chunk should recur. That was not measured |
 | A task that goes to the helper that had its area last, with a patch | The same renumbering, and a new planner knows no old block. Fixed pieces need neither |
