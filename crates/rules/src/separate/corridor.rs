@@ -70,7 +70,13 @@ impl Corridor {
     }
 
     /// Opens the lanes in their order. `None` once the values give the weights `most` of the margin.
-    pub fn cut(&self, margin: u32, values: &[f64], most: f64, work: &mut u64) -> Option<Vec<(LinkId, u32)>> {
+    pub fn cut(
+        &self,
+        margin: u32,
+        value: impl Fn(LinkId) -> f64,
+        most: f64,
+        work: &mut u64,
+    ) -> Option<Vec<(LinkId, u32)>> {
         let (goal, margin) = (self.limit + i64::from(margin), i64::from(margin));
         let mut sides = [ROOT, SITE].map(|origin| {
             let mut distances = vec![FAR; self.remaining.len()];
@@ -88,7 +94,7 @@ impl Corridor {
             let weight = (goal - route).clamp(0, margin);
             if weight > 0 {
                 weights.push((link, weight as u32));
-                sum += values[link as usize] * weight as f64 / margin as f64;
+                sum += value(link) * weight as f64 / margin as f64;
                 if sum > most {
                     return None;
                 }

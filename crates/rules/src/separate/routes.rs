@@ -10,7 +10,7 @@ use crate::tuning::{
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
-use std::borrow::Cow;
+use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -88,19 +88,27 @@ fn late_sites(network: &Network, values: &[f64], threshold: f64) -> Vec<(Vertex,
 
 /// A plain cut if there is one, and then those behind it. Otherwise one with a wide margin.
 fn find_cuts(network: &Network, values: &[f64], site: Vertex, seed: u64) -> (Vec<Row>, u64) {
-    let mut search = Search { network, site, whole: None, random: Pcg64Mcg::seed_from_u64(seed), work: 0 };
-    let (mut values, mut cuts) = (Cow::Borrowed(values), Vec::new());
+    let mut search = Search {
+        network,
+        values,
+        site,
+        raised: FxHashSet::default(),
+        whole: None,
+        random: Pcg64Mcg::seed_from_u64(seed),
+        work: 0,
+    };
+    let mut cuts = Vec::new();
     while cuts.len() < NESTED_ROUTE_CUTS
-        && let Some(weights) = search.cut(&values, 1)
+        && let Some(weights) = search.cut(1)
     {
-        weights.iter().for_each(|&(link, _)| values.to_mut()[link as usize] = 1.0);
+        search.raised.extend(weights.iter().map(|&(link, _)| link));
         cuts.push(Row::Cut { site, margin: 1, weights });
     }
     for _ in 0..WEIGHTED_TRIES {
         if cuts.is_empty() {
             let share = search.random.random_range(MARGINS).exp2();
             let margin = ((share * network.point(site).limit as f64) as u32).max(1);
-            cuts.extend(search.cut(&values, margin).map(|weights| Row::Cut { site, margin, weights }));
+            cuts.extend(search.cut(margin).map(|weights| Row::Cut { site, margin, weights }));
         }
     }
     (cuts, search.work)
@@ -108,7 +116,10 @@ fn find_cuts(network: &Network, values: &[f64], site: Vertex, seed: u64) -> (Vec
 
 struct Search<'a> {
     network: &'a Network,
+    values: &'a [f64],
     site: Vertex,
+    /// The links of the cuts so far. They count as wholly used.
+    raised: FxHashSet<LinkId>,
     whole: Option<Corridor>,
     random: Pcg64Mcg,
     work: u64,
@@ -116,8 +127,9 @@ struct Search<'a> {
 
 impl Search<'_> {
     /// It is tried on the links in use first, which are few.
-    fn cut(&mut self, values: &[f64], margin: u32) -> Option<Vec<(LinkId, u32)>> {
-        let Self { network, site, .. } = *self;
+    fn cut(&mut self, margin: u32) -> Option<Vec<(LinkId, u32)>> {
+        let Self { network, values, site, ref raised, .. } = *self;
+        let value = |link: LinkId| if raised.contains(&link) { 1.0 } else { values[link as usize] };
         let most = Some(1.0 - ROUTE_VIOLATION - values[network.absence(site) as usize])
             .filter(|&most| most > 0.0)?;
         let (noise, salt, may_turn): (u8, u64, bool) =
@@ -127,7 +139,7 @@ impl Search<'_> {
             let link = network.link(lane.link);
             let luck = (search::mix(salt ^ u64::from(lane.link)) >> 40) as f64 / f64::from(1 << 24);
             let turns = may_turn && values.get(link.reverse as usize).is_some_and(|&back| back > 0.5);
-            match values[lane.link as usize] {
+            match value(lane.link) {
                 used if used > SUPPORT => (0, !((used * (1.0 + f64::from(noise) * luck)) as f32).to_bits()),
                 used if used > SUPPORT * SUPPORT => (1, !(used as f32).to_bits()),
                 _ => (3 - u8::from(turns), ((link.cost as f64 * (0.125 + luck)) as f32).to_bits()),
@@ -136,9 +148,9 @@ impl Search<'_> {
         let mut cut = |corridor: &mut Corridor| {
             corridor.lanes.sort_by_cached_key(rank);
             self.work += 20 * corridor.lanes.len() as u64;
-            corridor.cut(margin, values, most, &mut self.work)
+            corridor.cut(margin, value, most, &mut self.work)
         };
-        cut(&mut Corridor::new(network, site, |link| values[link as usize] > SUPPORT))?;
+        cut(&mut Corridor::new(network, site, |link| value(link) > SUPPORT))?;
         cut(self.whole.get_or_insert_with(|| Corridor::new(network, site, |_| true)))
     }
 }

@@ -1,0 +1,92 @@
+# A longest route
+
+**Problem.** Ordinary GPON reaches 20 km. In Prince Edward Island's optimum a third of the premises are further along the cable, and one is at 95 km. No planner can build that.
+With a limit on routes, a set of vertices no longer determines a plan, and every reduction that trades one path for another is unsound.
+
+**Decision.** A second problem, in `crates/rules`, with solutions of edges and no reductions. The plain solver runs first and unchanged. Its optimum is a checked bound, and the answer if it keeps the rule.
+Otherwise a cut LP with *route cuts* and annealing take turns on all threads, and a branch and cut on links closes the rest. The checker gives every bound, from the file's own arcs.
+
+These are single runs of `gridwise solve --threads 5` on five cores of a crowded machine, with files from `import --max-route METRES --too-far serve`. The targets are for 32 cores, where nothing has been timed.
+
+| Map, exchanges, limit | Result | Memory | Target |
+|---|---|---|---|
+| Lauf, 1, 5 km | 0.019% in 2 s. Proved within 50 s, in 75 nodes. Its certificate has 41 MB, and is checked in 3 s | 0.4 GB | 0.02% in 30 s, and half of such maps proved in 120 |
+| Aachen, 1, 3 km | 0.02% in 8 s, and 0.0014% in 30 | 0.2 GB | The same |
+| PEI, 19, 20 km | A plan within 1% of the last in 9 s. 0.22% in 130 s | 0.8 GB | 15 s, and 0.1% in 120 |
+| Leipzig, 26, 10 km | A plan within 1% of the last in 16 to 26 s. **1.5% in 120 s**: the LP had not passed the plain bound | 1.5 GB | The same |
+
+With straight lengths, Lauf at 4 km was about 0.11% open after 25 s in the first build, and Lauf with three exchanges at 3 km is proved in 55 s. After 12 s, Lauf with a reach of 50 m and 4 km is 0.28% open, and with revenues and 3 km 0.78%.
+
+## What a prototype had shown
+
+It ran on one thread, in floating point with no checker. "Proved" was to one part in a million.
+
+| Map, exchanges | Limit, km | Sites too far in the plain optimum | Best plan above it | Gap | Seconds |
+|---|---|---|---|---|---|
+| Aachen, 1 | 3 | 22% | 0.030% | Proved | 64 |
+| Lauf, 1 | 5 | 9% | 0.024% | 0.011%, and open after a search of four minutes | 60 |
+| Lauf, 1 | 4 | 25% | 0.25% | 0.16% | 273 |
+| PEI, 20 | 20 | 39% | 2.5% | 0.10% | 1,090 |
+| Leipzig, 25, with its drops fixed | 10 | 17% | 1.0% | 0.18% | 1,025 |
+
+It allowed *every* site 1.1 times its shortest route. The product allows that only to a site that is too far, so one whose shortest route is 19.99 km has ten metres to spare. That is a harder problem.
+
+It lost with grafting alone (2 to 18% above the plain optimum), with ruling out arcs by distance (0.1% of a region's), with route cuts as prices for the plain solver (60% of the rise), and with fixing the drops first (Lauf pays 0.093%, and not 0.024%).
+It also gave a false proof, 0.007% too dear, through a cut that held only in its branch. So here the search for cuts never sees a node's code, and the checker passes a cut without one.
+
+## The model
+
+Each vertex chooses one link: the arc that it is entered by, or its absence, which costs its prize. That choice has no row. Steps project onto it, and the bound takes each vertex's cheapest link.
+So groups, prizes and several exchanges need no tolls, and the checker has only two kinds of row. A directed cut is a route cut that leaves no route at all, so one shortest-path search checks both.
+
+The prototype had equations for the choices, and needed 60 s on Lauf at 5 km. The first build of this one (2e2fee6e) was at its LP's optimum after 30 rounds, and proved the map to the cent in 50 s on one thread, with 28 nodes.
+We had expected first-order steps to miss the last cent, which is one part in 600 million. They reach it in double precision, once a node's values are whole.
+
+## What each change gained
+
+These are single runs on a crowded machine, whose speed varied by a factor of two. Trust rounds before seconds. Lengths were straight lines, and a site that was too far had 1.1 times its shortest route.
+Bounds and plans are in per cent above the plain optimum. *East* is the 3,000 easternmost premises of PEI, with two exchanges and 20 km, and its optimum is 1.478. *Centre* is Leipzig's central 2,500, with two exchanges and 1.5 km, whose LP gives 2.633.
+
+| Change | Before | After |
+|---|---|---|
+| Steps with no branch on the data: rows and vertices in runs of one size, columns by a flat list, projection by trying every subset | Centre: 1.8 ms a step | 1.2 ms |
+| Long cuts that repeat each other are passed over, and soon dropped | Centre, after 6 s: 0.44 | 2.10 |
+| They are dropped after four idle rounds, and not one | East, round 40: 1.32 | 1.44 |
+| Duals move 8 mean costs for each unit that values do, and not 3 | East, round 15: 1.26 | 1.46 |
+| Eight nested directed cuts, kept for eight rounds, with more overlap | Centre, round 15: 0.51 | 1.50 |
+| Three nested route cuts from one corridor | Centre, round 25: 2.31 | 2.51 |
+| A row's step grows with its dual, by the power 0.7 and not 0.3. It is now 0.5 | East, round 15: 0.80 | 1.21 |
+| Directed cuts must be broken by 0.1 at first | Lauf at 4 km, after 3 s: -0.11 | -0.01 |
+| Crossover parts a trunk that turns round from the drops along it | 9,000 premises of PEI: 1.349 | 1.330 |
+| Half of the annealing's walks pass by drops and dead ends | PEI, one turn: 3.59 | 3.49 |
+
+Dead ends lose their way back, in the checker too. That shortens cuts, and was not measured by itself.
+
+Annealing leaves the details worse than it found them: from the best plan it ended 0.7% dearer. It pays only because crossover then takes the better side of each place.
+With no LP to follow it is poor, at 5.5 on Centre. Following the settled LP it came within 0.01 of the bound, at every heat from 0.3 to 10 times the first guess.
+
+## What lost, and wrong guesses
+
+| Idea | Result |
+|---|---|
+| Diving: fix one link in each place of doubt, solve again, and round | Lauf at 4 km, in 30 s: 0.23 to 0.27 by four rules for the link, where annealing had 0.20. Taking dear links in lifted the LP to 3.3 |
+| Rounding by the shortest routes within the LP's support | PEI: 3.59, against 3.52 by Prim's algorithm |
+| Keeping the guide's discount to the end of a run, or cooling less | No difference that repeated |
+| A weighted cut beside each plain one | East, round 40: 1.302 against 1.305. Of some 3,000 priced long rows, a handful were weighted |
+| Longer steps for route cuts as such | No gain at 5 or 25 times |
+| Blaming the annealing for PEI's gap | It stood at 3.5 with the LP at 2.3, and no heat, discount or length of run moved it. The gap lay where the LP was nearly whole, and still late. On East the plan was right and the LP crept from 0.84 to 1.48, because cuts were dropped and found again |
+| Stepping only where values still move | Not built. A quarter to a half of the vertices move in the middle rounds, and finding cuts is half of a node, so it could gain two times at most |
+
+## How it was tested
+
+4,000 tiny maps agree with brute force, and each has its certificate checked. So do the certificates of 250 grids of 160 vertices. 92 maps of 25 to 90 vertices agree with a flow model in HiGHS, half of them with an earlier build. Seven needed branching.
+A test lightens random cuts for as long as the checker passes them, and climbs on their prices: no bound passed the optimum. Nobody but their author has yet tried to forge the rules.
+
+## What is left
+
+- A dense region's LP is too slow. Leipzig has not been profiled, nor Utrecht tried.
+- The root runs on one machine. Its searches for cuts and its windows are independent, and should be [tasks](tasks.md). A fleet shares only the plain solver's tasks and the search.
+- A region's gap lies in many places, so branching will not close it. Those should be closed apart, or the [areas](../docs/internals/areas.md) should carry the rule.
+- If the plain solver needs a search, its bound is taken as it stands, and the LP starts again. That is slow where the plain optimum would keep the rule.
+- The relaxation still serves sites with a revenue that are too far, so its bound is low on such maps.
+- The first plans need the LP. A fading price on fibre, as the prototype had, might lay better trunks at once.
