@@ -150,7 +150,8 @@ impl Placement {
         if due.is_empty() || pool.is_leaving() {
             return;
         }
-        let mut held = jobs.running().filter(|job| is_here(job) && pool.holds(job.id)).count();
+        // One that is said to have ended may be due, though it is not listed as running.
+        let mut held = jobs.running().filter(|job| is_here(job) && pool.holds(job.id)).count().max(due.len());
         // The largest files get the nearest machines, and the nearest is this one unless it has a presolve already.
         due.sort_by_key(|job| Reverse(job.spec.file.length));
         if held == due.len() {
