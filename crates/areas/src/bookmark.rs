@@ -24,10 +24,11 @@ pub struct Bookmark {
     subtours: Vec<Subtour>,
     pub known: Knowledge,
     pub phase: Phase,
+    pub rounds: u32,
 }
 
 impl Bookmark {
-    pub fn write(division: &Division, known: &Knowledge, phase: Phase) -> Vec<u8> {
+    pub fn write(division: &Division, known: &Knowledge, phase: Phase, rounds: u32) -> Vec<u8> {
         let Division { map, forest, .. } = division;
         let place = |vertex: Vertex| {
             let found = map.neighbours(vertex).iter().position(|next| next.vertex == forest.parent(vertex));
@@ -39,6 +40,7 @@ impl Bookmark {
             subtours: division.pool.priced(),
             known: known.iter().map(|(name, own)| (*name, own.without_work())).collect(),
             phase,
+            rounds,
         };
         [MARK, &encode(&own)].concat()
     }

@@ -7,7 +7,7 @@ use crate::moves;
 use crate::round::Outputs;
 use crate::subproblem::Subproblem;
 use crate::task::{self, Order};
-use crate::tuning::{AREA_TIME, MOST_DOUBLINGS, THREADS_PER_DUE};
+use crate::tuning::{AREA_TIME, MOST_DOUBLINGS, MOST_THREADS, THREADS_PER_DUE};
 use crate::window::Window;
 use proof::AreaReceipt;
 use rayon::prelude::*;
@@ -81,7 +81,7 @@ impl Bounding {
         let is_closed =
             |own: &Known, cost| own.bound >= cost && !(needs_certificate && own.certificate.is_empty());
         areas.retain(|(block, .., cost)| !known.get(&block.name()).is_some_and(|own| is_closed(own, *cost)));
-        let open_sites: usize = areas.iter().map(|area| area.2).sum();
+        let squares: usize = areas.iter().map(|area| area.2.pow(2)).sum();
         let task = |(block, window, sites, _): (Block, Window, usize, Cost)| {
             let (name, own) = (block.name(), known.get(&block.name()));
             let order = Order {
@@ -89,8 +89,8 @@ impl Bounding {
                 start: window.start.clone(),
                 time_limit: AREA_TIME.for_sites(sites)
                     * (1 << own.map_or(0, |own| own.timeouts.min(MOST_DOUBLINGS))),
-                threads: (THREADS_PER_DUE * means.threads * sites / open_sites.max(1))
-                    .clamp(1, means.threads),
+                threads: (THREADS_PER_DUE * means.threads * sites.pow(2) / squares.max(1))
+                    .clamp(1, means.threads.min(MOST_THREADS)),
                 needs_bound: true,
                 gap_ppm: None,
                 checkpoint: own.and_then(|own| own.checkpoint.clone()),

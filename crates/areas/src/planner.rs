@@ -9,7 +9,7 @@ use crate::map::{Map, NONE};
 use crate::plan::{self, Proved};
 use crate::rehearsal::{self, Phase, Rehearsal};
 use crate::round::{Outputs, Round};
-use crate::tuning::{LEAST_REHEARSAL, REHEARSAL_PER_ROUND};
+use crate::tuning::{LEAST_REHEARSAL, REHEARSAL_PER_ROUND, ROUNDS_BEFORE_MERGES};
 use rayon::ThreadPool;
 use search::{Context, Cost, Failure, Instance as _, Presolved, Slice, WORKER_STACK_BYTES};
 use std::sync::Arc;
@@ -30,6 +30,8 @@ pub struct Planner {
     /// A round of areas begins beside rehearsals that are in their tail from the first of these on, and beside any from the second.
     areas_due: [Instant; 2],
     born: Instant,
+    /// Of areas, that have been posted.
+    rounds: u32,
     /// The cost of the last plan that it offered.
     offered: Cost,
     /// The share of the sites above which one area makes dividing useless.
@@ -58,7 +60,10 @@ impl Planner {
             let areas = (0..map.exchanges().len() as u32).collect();
             Some(Division::new(map, forest, areas, Vec::new()))
         })?;
-        Some(Self { is_marked: false, ..Self::new(division, Knowledge::new(), Phase::Tiles, most_share) })
+        Some(Self {
+            is_marked: false,
+            ..Self::new(division, Knowledge::new(), (Phase::Tiles, 0), most_share)
+        })
     }
 
     pub fn resume(
@@ -69,10 +74,10 @@ impl Planner {
     ) -> Result<Self, Failure> {
         read_beside(&instance);
         let division = pool.install(|| bookmark.division(Map::new(instance)))?;
-        Ok(Self::new(division, bookmark.known, bookmark.phase, most_share))
+        Ok(Self::new(division, bookmark.known, (bookmark.phase, bookmark.rounds), most_share))
     }
 
-    fn new(division: Division, known: Knowledge, phase: Phase, most_share: f64) -> Self {
+    fn new(division: Division, known: Knowledge, (phase, rounds): (Phase, u32), most_share: f64) -> Self {
         Self {
             instance: division.map.instance.clone(),
             division,
@@ -84,6 +89,7 @@ impl Planner {
             is_in_tail: false,
             areas_due: [Instant::now(); 2],
             born: Instant::now(),
+            rounds,
             offered: Cost::MAX,
             most_share,
         }
@@ -137,7 +143,7 @@ impl Planner {
         }
         self.is_marked = true;
         Ok(Some(Slice::Bookmark(
-            pool.install(|| Bookmark::write(&self.division, &self.known, self.rehearsal.phase)),
+            pool.install(|| Bookmark::write(&self.division, &self.known, self.rehearsal.phase, self.rounds)),
         )))
     }
 
@@ -159,10 +165,12 @@ impl Planner {
         self.windows = None;
         let is_planning = self.rehearsal.phase != Phase::Prices;
         self.is_in_tail = !is_planning && outputs.len() < pool.current_num_threads() + context.helpers();
-        pool.install(|| self.rehearsal.learn(&mut self.division, outputs));
+        pool.install(|| {
+            self.rehearsal.learn(&mut self.division, outputs, self.rounds >= ROUNDS_BEFORE_MERGES)
+        });
         tracing::debug!(cost = self.division.forest.cost(), at = ?self.born.elapsed(), "learnt");
         if is_planning {
-            self.areas_due[1] = Instant::now() + LEAST_REHEARSAL.max(self.born.elapsed());
+            self.areas_due[1] = Instant::now() + LEAST_REHEARSAL.max(self.born.elapsed() / 2);
         }
     }
 
@@ -174,6 +182,7 @@ impl Planner {
         if tasks.is_empty() {
             return self.conclude(bounding).map(|plan| Some(Slice::Done(Presolved::Plan(plan))));
         }
+        self.rounds += 1;
         let is_lopsided = bounding.largest_share > self.most_share;
         self.areas = (!is_lopsided).then(|| (bounding, Round::post("areas", tasks, context)));
         self.offer(context);

@@ -77,8 +77,9 @@ impl Rehearsal {
         };
         let (division, settings) = (&*division, settings.with_assurance(Assurance::Plain));
         let gap_ppm = (self.phase == Phase::Tiles).then_some(TILE_GAP_PPM);
+        let may_part = self.phase != Phase::Tiles;
         let tasks = |Wish { area, seeds, hops, mut conflict }| {
-            let windows = division.scene(area).around(&seeds, hops, conflict.is_none());
+            let windows = division.scene(area).around(&seeds, hops, may_part && conflict.is_none());
             windows.into_iter().map(move |(subproblem, window)| {
                 let order = Order {
                     settings,
@@ -115,7 +116,8 @@ impl Rehearsal {
         spots.chain(strips).chain(division.conflicts.drain(..).map(joint)).collect()
     }
 
-    pub fn learn(&mut self, division: &mut Division, outputs: Outputs<Note>) {
+    /// Unless it `may_merge`, a conflict that no better plan ends is left in the gap for now.
+    pub fn learn(&mut self, division: &mut Division, outputs: Outputs<Note>, may_merge: bool) {
         let read = |(note, solved): (Note, Option<Solved>)| {
             let changes = solved.map(|solved| note.window.changes(&solved.parents(&note.window.start)));
             (changes.unwrap_or_default(), note)
@@ -127,25 +129,27 @@ impl Rehearsal {
                 self.phase = Phase::Joints(0);
             }
             Phase::Joints(pass) => {
-                learn_moves(division, found);
+                learn_moves(division, found, may_merge);
                 self.phase = if pass + 1 < JOINT_PASSES { Phase::Joints(pass + 1) } else { Phase::Prices };
                 if self.phase == Phase::Prices {
                     division.stir_borders();
                 }
             }
-            Phase::Prices => learn_moves(division, found),
+            Phase::Prices => learn_moves(division, found, may_merge),
         }
     }
 }
 
-fn learn_moves(division: &mut Division, found: Vec<(Vec<Change>, Note)>) {
+fn learn_moves(division: &mut Division, found: Vec<(Vec<Change>, Note)>, may_merge: bool) {
     let split = |(changes, note): (Vec<_>, _)| (moves::split(&division.forest, &changes), note);
     let (mut all, mut lasting) = (Vec::new(), Vec::new());
     for (moves, note) in found.into_par_iter().map(split).collect::<Vec<(_, Note)>>() {
         if let Some(conflict) = note.conflict {
-            division.stirred.extend(&conflict.vertices);
             let is_better = moves.iter().any(|changes| forest::cost_of(&division.map, changes) < 0);
-            lasting.extend((!is_better).then_some(conflict));
+            if is_better || may_merge {
+                division.stirred.extend(&conflict.vertices);
+                lasting.extend((!is_better).then_some(conflict));
+            }
         }
         all.extend(moves.into_iter().map(|changes| (changes, note.is_relaxed)));
     }

@@ -103,7 +103,8 @@ fn solve(
     }
 
     let view = run.view();
-    let is_optimal = view.best.as_ref().is_some_and(|best| best.cost <= view.lower_bound);
+    let view_cost = view.best.as_ref().map(|best| best.cost);
+    let is_optimal = view_cost.is_some_and(|cost| cost <= view.lower_bound);
     let edges = view.best.and_then(|best| instance.edges_of(&best.bytes));
     let parents = edges.map_or_else(Vec::new, |edges| {
         let count = subproblem.vertices.len() + 1;
@@ -116,6 +117,10 @@ fn solve(
     if let Some(archive) = archive.filter(|_| !certificate.is_empty()) {
         certificate
             .extend(&fragments.0.lock().unwrap_or_else(PoisonError::into_inner)[archive.start() as usize..]);
+    }
+    if order.needs_bound && !is_optimal {
+        let (sites, cost) = (subproblem.site_count(), view_cost.map(own));
+        tracing::debug!(sites, order.threads, cost, bound = own(view.lower_bound), took = ?began.elapsed(), "an area is open");
     }
     let goes_on = order.needs_bound && !is_optimal && !is_certified;
     Ok(Some(Solved {

@@ -28,8 +28,9 @@ pub const OVERTIME: u32 = 4;
 pub const OVERTIME_GAP: f64 = 0.002;
 /// How long a solver that is out of time may take to stop.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-/// A large area takes more than its share of the work, and is what a round waits for.
-pub const THREADS_PER_DUE: usize = 3;
+/// A round waits for its largest areas. They get threads by the squares of their sizes, so many times over.
+pub const THREADS_PER_DUE: usize = 2;
+pub const MOST_THREADS: usize = 8;
 /// A window that is not solved by then still gives its best moves.
 pub const WINDOW_TIME: Allowance = Allowance(Duration::from_millis(300), Duration::from_micros(300));
 
@@ -43,8 +44,9 @@ pub const STRIP_HOPS: usize = 9;
 pub const JOINT_HOPS: usize = 6;
 /// An idle street has few sites, so a window can afford more of them.
 pub const IDLE_STREETS_PER_HOP: usize = 3;
-/// Places that lie apart share a window until it has so many vertices.
-pub const WINDOW_VERTICES: usize = 1500;
+/// Places that lie apart share a window until it has so many vertices, and a round waits for none of more than so many.
+pub const WINDOW_VERTICES: [usize; 2] = [1500, 6000];
+pub const OVERLAP_HOPS: usize = 1;
 /// The first plan is improved in tiles of so many junctions, which overlap by so many streets.
 pub const TILE_JUNCTIONS: usize = 12_000;
 pub const TILE_HOPS: usize = 1;
@@ -53,6 +55,8 @@ pub const TILE_GAP_PPM: u32 = 2000;
 /// Then over its borders and seams.
 pub const JOINT_PASSES: usize = 3;
 
+/// Merging makes the hardest areas larger, and a conflict leaves little gap. So it waits for so many rounds of areas.
+pub const ROUNDS_BEFORE_MERGES: u32 = 2;
 /// By how many median edges a move should lose, so that one that is much like it loses too.
 pub const MARGIN_IN_EDGES: f64 = 0.5;
 /// So many moves that start from one vertex count as a conflict.

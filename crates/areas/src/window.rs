@@ -4,7 +4,7 @@ use crate::forest::{Change, Forest};
 use crate::map::{MUST, Map, NONE, Vertex};
 use crate::subproblem::{ROOT, Site, Subproblem};
 use crate::subtours::{Pool, distinct, holds};
-use crate::tuning::{IDLE_STREETS_PER_HOP, WINDOW_VERTICES};
+use crate::tuning::{IDLE_STREETS_PER_HOP, OVERLAP_HOPS, WINDOW_VERTICES};
 use crate::watershed::{Area, Watershed};
 use rustc_hash::{FxHashMap, FxHashSet};
 use search::Cost;
@@ -69,21 +69,25 @@ impl Scene<'_> {
         parts.iter().map(|free| self.with_ways_in(free)).collect()
     }
 
-    /// Unions of connected components.
+    /// Small components share a part, and a large one is cut into parts that overlap.
     fn parts(&self, mut rest: FxHashSet<Vertex>) -> Vec<FxHashSet<Vertex>> {
-        let (mut parts, mut part) = (Vec::new(), FxHashSet::default());
+        let (mut parts, mut part, mut next) = (Vec::new(), Vec::new(), 0);
         for start in distinct(rest.iter().copied()) {
-            let mut due = Vec::from_iter(rest.take(&start));
-            while let Some(vertex) = due.pop() {
-                part.insert(vertex);
-                due.extend(self.neighbours(vertex).filter(|next| rest.remove(next)));
+            part.extend(rest.take(&start));
+            while next < part.len() && part.len() < WINDOW_VERTICES[1] {
+                part.extend(self.neighbours(part[next]).filter(|other| rest.remove(other)));
+                next += 1;
             }
-            if part.len() >= WINDOW_VERTICES {
+            if part.len() >= WINDOW_VERTICES[0] {
                 parts.push(std::mem::take(&mut part));
+                next = 0;
             }
         }
         parts.extend((!part.is_empty()).then_some(part));
-        parts
+        let is_cut = parts.iter().any(|part| part.len() >= WINDOW_VERTICES[1]);
+        let free =
+            |part: Vec<_>| if is_cut { self.near(&part, OVERLAP_HOPS) } else { part.into_iter().collect() };
+        parts.into_iter().map(free).collect()
     }
 
     fn with_ways_in(&self, free: &FxHashSet<Vertex>) -> (Subproblem, Window) {
