@@ -40,7 +40,16 @@ fill both cores for four minutes, so that margin is thin.
 scenarios run alone. `.ci/run` runs the lints and the release beside the tests, each in a profile of its own. `cargo nextest` was not tried: it would be one more
 thing to build, and it too waits for the whole build.
 
-## The outcome
+## A quicker tier, in 0.6
+
+At 0.5 the README said "an hour or two". Timed program by program on a loaded machine, compiling took 32 processor minutes, and running took over 70, beside Python's 7.
+Over half of that was in the simulator's own tests, one test of probing, three modules of `maps` and the lab. Those, and the modules of real peers that mostly wait for timeouts, now run only
+in CI and under `scripts/test --all`. So do most of the page's tests. The quicker tier has not been timed on two cores.
+
+The tests of `steiner`, `proof` and `search` are one program each, where they were 27. Two of the solver's stay apart, since they measure their process.
+The demo's profile has no link-time optimisation. CI's critical path turned out to be Python's tests, one after another: 19 of 25 minutes. They now run four files at a time.
+
+## The outcome of 0.3
 
 | On two cores, from a fresh clone | 0.2 | With the first profile | Aim |
 |---|---:|---:|---:|
