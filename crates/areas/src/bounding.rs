@@ -123,14 +123,18 @@ impl Bounding {
             }
             let Some(first) = changes.first() else { continue };
             if window.is_still(of_area[&division.watershed.area(first.head)], &division.forest) {
-                wishes.push(changes);
+                wishes.push((changes, true));
             } else {
-                // Rehearsals have changed the area meanwhile. They will find these moves again.
+                // Rehearsals have changed the area meanwhile. A move that needs a price must be found again.
                 division.stirred.extend(changes.iter().map(|change| change.head));
+                let applies = |change: &Change| division.forest.parent(change.head) == change.old;
+                wishes.push((changes.into_iter().filter(applies).collect(), false));
             }
         }
-        let split = |changes: &Vec<Change>| moves::split(&division.forest, changes);
-        let moves = wishes.par_iter().flat_map_iter(split).map(|changes| (changes, true)).collect();
+        let split = |(changes, is_relaxed): &(Vec<Change>, bool)| {
+            Vec::from_iter(moves::split(&division.forest, changes).into_iter().map(|it| (it, *is_relaxed)))
+        };
+        let moves = wishes.par_iter().flat_map_iter(split).collect();
         division.learn(moves);
         true
     }

@@ -129,7 +129,7 @@ impl Planner {
         }
         let is_bookmark_due = match self.rehearsal.phase {
             Phase::Tiles => true,
-            Phase::Joints(_) => false,
+            Phase::Joints => false,
             // A conflict that a bookmark left out would only come back, after a whole round.
             Phase::Prices => {
                 let is_due = Instant::now() >= self.areas_due[usize::from(!self.is_in_tail)];
@@ -155,7 +155,7 @@ impl Planner {
             return false;
         }
         self.windows = Some(Round::post("windows", tasks, context));
-        if matches!(self.rehearsal.phase, Phase::Tiles | Phase::Joints(0)) {
+        if matches!(self.rehearsal.phase, Phase::Tiles | Phase::Joints) {
             self.offer(context);
         }
         true

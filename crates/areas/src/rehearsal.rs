@@ -9,7 +9,7 @@ use crate::round::Outputs;
 use crate::subtours::distinct;
 use crate::task::{self, Order, Solved};
 use crate::tuning::{
-    JOINT_HOPS, JOINT_PASSES, SPOT_HOPS, STRIP_HOPS, TILE_GAP_PPM, TILE_HOPS, TILE_JUNCTIONS, WINDOW_TIME,
+    JOINT_HOPS, SPOT_HOPS, STRIP_HOPS, TILE_GAP_PPM, TILE_HOPS, TILE_JUNCTIONS, WINDOW_TIME,
 };
 use crate::watershed::Area;
 use crate::window::Window;
@@ -23,8 +23,8 @@ use steiner::{Assurance, Settings};
 pub enum Phase {
     /// The true problem is solved tile by tile, all over the map.
     Tiles,
-    /// Then along the borders and where the tiles disagreed, and again where that has changed the plan. It counts its rounds.
-    Joints(usize),
+    /// Then along the borders and where the tiles disagreed.
+    Joints,
     /// Areas look for moves at their prices.
     Prices,
 }
@@ -65,10 +65,9 @@ impl Rehearsal {
             Phase::Tiles => {
                 Vec::from_iter(tiles(&division.map).into_iter().map(|it| Wish::new(None, it, TILE_HOPS)))
             }
-            Phase::Joints(pass) => {
-                if pass == 0 {
-                    division.stir_borders();
-                }
+            Phase::Joints => {
+                division.stir_borders();
+
                 let stirred = distinct(division.stirred.drain(..));
                 let seeds = by_area(division, stirred);
                 seeds.into_values().map(|seeds| Wish::new(None, seeds, JOINT_HOPS)).collect()
@@ -126,14 +125,12 @@ impl Rehearsal {
         match self.phase {
             Phase::Tiles => {
                 division.mend(found.into_iter().flat_map(|(changes, _)| changes));
-                self.phase = Phase::Joints(0);
+                self.phase = Phase::Joints;
             }
-            Phase::Joints(pass) => {
+            Phase::Joints => {
                 learn_moves(division, found, may_merge);
-                self.phase = if pass + 1 < JOINT_PASSES { Phase::Joints(pass + 1) } else { Phase::Prices };
-                if self.phase == Phase::Prices {
-                    division.stir_borders();
-                }
+                self.phase = Phase::Prices;
+                division.stir_borders();
             }
             Phase::Prices => learn_moves(division, found, may_merge),
         }

@@ -52,8 +52,6 @@ pub const TILE_JUNCTIONS: usize = 12_000;
 pub const TILE_HOPS: usize = 1;
 /// Where tiles meet, the plan is five times as far from the best.
 pub const TILE_GAP_PPM: u32 = 2000;
-/// Then over its borders and seams.
-pub const JOINT_PASSES: usize = 3;
 
 /// Merging makes the hardest areas larger, and a conflict leaves little gap. So it waits for so many rounds of areas.
 pub const ROUNDS_BEFORE_MERGES: u32 = 2;
