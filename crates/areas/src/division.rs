@@ -19,6 +19,8 @@ pub struct Division {
     /// Where the plan or a price has changed, so that a move may pay.
     pub stirred: Vec<Vertex>,
     pub conflicts: Vec<Conflict>,
+    /// The vertices of conflicts that wait for a later round. Moves there get no prices until then.
+    pub shelved: FxHashSet<Vertex>,
     /// Moves that may pay at today's prices.
     unstopped: Vec<MoveId>,
     /// How many moves have started from each vertex across a border.
@@ -44,6 +46,7 @@ impl Division {
             pool,
             stirred: Vec::new(),
             conflicts: Vec::new(),
+            shelved: FxHashSet::default(),
             unstopped: Vec::new(),
             entries: FxHashMap::default(),
         }
@@ -82,7 +85,7 @@ impl Division {
             let entries = Vec::from_iter(changes.iter().filter(|_| is_relaxed).filter(is_entry).copied());
             if cost < 0 && entries.iter().all(|entry| self.forest.is_laid(entry.new)) {
                 real.push((cost, changes));
-            } else if is_relaxed {
+            } else if is_relaxed && !changes.iter().any(|change| self.shelved.contains(&change.head)) {
                 self.doubt(Move { changes, cost, entries });
             }
         }

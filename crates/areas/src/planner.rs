@@ -196,6 +196,7 @@ impl Planner {
         pool: &ThreadPool,
     ) -> Step {
         let Some((bounding, round)) = self.areas.take() else { return GO_ON };
+        self.division.shelved.clear();
         if !pool.install(|| Bounding::learn(&mut self.division, &mut self.known, outputs)) {
             return Ok(None);
         }

@@ -146,6 +146,8 @@ fn learn_moves(division: &mut Division, found: Vec<(Vec<Change>, Note)>, may_mer
             if is_better || may_merge {
                 division.stirred.extend(&conflict.vertices);
                 lasting.extend((!is_better).then_some(conflict));
+            } else {
+                division.shelved.extend(conflict.vertices);
             }
         }
         all.extend(moves.into_iter().map(|changes| (changes, note.is_relaxed)));

@@ -6,7 +6,8 @@ use steiner::Assurance;
 
 #[test]
 fn the_areas_prove_the_optimum_of_the_whole() {
-    for seed in seeds(60) {
+    // In the last two a conflict comes before any merge is allowed.
+    for seed in seeds(60).chain([100, 182]) {
         let (file, assurance) = (town(seed), [Assurance::Verify, Assurance::Plain][seed as usize % 4 / 3]);
         let whole = optimum(parse(&file, Assurance::Verify), 1);
         assert_eq!(optimum(divided(&file, assurance), 1 + seed as usize % 2), whole, "seed {seed}");
