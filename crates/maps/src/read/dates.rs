@@ -56,6 +56,10 @@ impl Day {
         Self(OffsetDateTime::now_utc().date())
     }
 
+    pub fn year(self) -> i32 {
+        self.0.year()
+    }
+
     /// `None` if it is no date. A year or a month alone is one only if a date `is_expected`.
     pub fn when(self, text: &str, is_expected: bool) -> Option<When> {
         let mut all = readings(text)?;

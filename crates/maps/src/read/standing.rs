@@ -2,7 +2,7 @@
 
 use super::gis::{Purpose, is_of_plan};
 use super::kinds::{Setting, Sieve, Status};
-use super::schema::Schema;
+use super::schema::{OURS, Schema, has_heading};
 use super::sheet::columns::SERVE;
 use super::table::{Hints, Row, Table};
 use crate::error::quote;
@@ -18,12 +18,13 @@ pub struct Standing {
 }
 
 impl Standing {
-    /// A sheet in no known schema is the planner's own list, and an `.osm.pbf` gives only its buildings.
+    /// A sheet in no known schema is the planner's own list but for its `status`, and an `.osm.pbf` gives only its buildings.
     pub fn of(table: &Table, is_osm: bool, hints: &Hints, budget: &Budget) -> Result<Self, ImportError> {
         let headings = Vec::from_iter(table.all_headings());
         let may_be_published = || Schema::of(Purpose::Sites, &headings, |_, _| true).is_some();
         let is_answered = hints.serve.iter().any(|own| own.contains('='));
-        if !is_answered && (is_osm || (table.is_sheet() && !may_be_published())) {
+        let has_status = headings.iter().any(|own| has_heading(&OURS.headings.status, own));
+        if !is_answered && (is_osm || (table.is_sheet() && !has_status && !may_be_published())) {
             return Ok(Self::default());
         }
         let is_bound = |heading: &str, _: &str| table.binds(heading);

@@ -6,6 +6,7 @@ mod bills;
 mod bindings;
 mod blanks;
 mod chains;
+mod claims;
 mod conventions;
 mod curves;
 mod doubts;

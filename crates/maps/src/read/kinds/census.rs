@@ -25,6 +25,8 @@ const FEATURES_PER_KIND: usize = 20;
 const LONGEST_KIND: usize = 200;
 /// No list of codes is numbered so high.
 const DIGITS_OF_AN_ID: usize = 10;
+/// Any less stands for no year.
+const FIRST_YEAR: f64 = 1000.0;
 const FEATURES_AT_ONCE: usize = 4096;
 const BYTES_PER_VALUE: usize = 150;
 
@@ -139,8 +141,12 @@ impl Values {
         self.counts.keys().map(String::as_str)
     }
 
+    pub fn has_unbuilt(&self) -> bool {
+        self.all().any(|own| OURS.is_unbuilt(own))
+    }
+
     /// Whether it has few values that are no measurements or ids. Where that is in doubt it has, since a question costs little.
-    pub fn are_kinds(&self, heading: &str, features: usize) -> bool {
+    pub fn are_kinds(&self, heading: &str, features: usize, today: Day) -> bool {
         let (count, is_unique) = (self.counts.len(), self.counts.len() == self.filled);
         // A date that only some have is most often that of an end.
         if self.all().all(|own| own == PAST) {
@@ -148,8 +154,15 @@ impl Values {
         }
         let number = |text: &str| text.replace(',', ".").parse::<f64>().ok();
         let words = || heading.split(|letter: char| !letter.is_alphabetic()).filter(|own| !own.is_empty());
-        let is_measure = self.all().all(|own| number(own).is_some())
-            && (words().any(|word| OURS.headings.measures.iter().any(|own| own == word))
+        let are_numbers = self.all().all(|own| number(own).is_some());
+        let is_called_measure = words().any(|word| OURS.headings.measures.iter().any(|own| own == word));
+        // A year is a date.
+        if are_numbers && !is_called_measure && words().any(|word| word == "year") {
+            let past = FIRST_YEAR..today.year().into();
+            return self.filled < features || self.all().filter_map(number).any(|own| !past.contains(&own));
+        }
+        let is_measure = are_numbers
+            && (is_called_measure
                 || (self.all().any(|own| number(own).is_some_and(|own| own.fract() != 0.0))
                     && (is_unique || count > FEW)));
         let digits = |text: &str| text.bytes().filter(u8::is_ascii_digit).count();

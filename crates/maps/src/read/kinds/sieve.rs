@@ -89,7 +89,13 @@ impl<'a> Sieve<'a> {
         };
         sieve.bind(&census, setting);
         if setting.is_own_list && schema.is_none() {
-            sieve.readings.retain(|own| own.answer.is_some());
+            // Its `status` may be that of a sale, but not if it says that some site is not there.
+            let is_ours = |own: &Reading| {
+                matches!(own.role, Role::Status)
+                    && !setting.is_chosen
+                    && census.columns[&own.heading].has_unbuilt()
+            };
+            sieve.readings.retain(|own| own.answer.is_some() || is_ours(own));
         }
         let takes_all = setting.is_chosen
             || answers::given(purpose, hints).iter().any(|own| own == ALL)
@@ -196,19 +202,23 @@ impl<'a> Sieve<'a> {
     /// `None` for a column that says nothing of what is there.
     fn role(&self, heading: &str, values: &Values, features: usize, setting: Setting) -> Option<Role> {
         let (purpose, ours) = (self.purpose, &OURS.headings);
-        let (is_cable, are_kinds) = (purpose == Purpose::Cables, values.are_kinds(heading, features));
+        let (is_cable, are_kinds) =
+            (purpose == Purpose::Cables, values.are_kinds(heading, features, self.today));
         if let Some(column) = self.schema.and_then(|own| own.column(heading)) {
             return Some(Role::Published(column));
         } else if has_heading(&ours.status, heading) {
             return Some(Role::Status);
         }
+        // A schema does not account for a column that it does not describe, and that has one of our statuses.
+        let is_accounted_for =
+            self.schema.is_some_and(|own| !values.has_unbuilt() || (own.has_free_tags && !is_cable));
         match Role::of_works(heading).filter(|_| is_cable) {
             // A `status_date` is none, and a schema's `phase` is its own.
-            Some(Role::Status) if !are_kinds || self.schema.is_some() => return None,
+            Some(Role::Status) if !are_kinds || is_accounted_for => return None,
             Some(role) => return Some(role),
             None => {}
         }
-        let unread = || (self.schema.is_none() && are_kinds).then_some(Role::Unread);
+        let unread = || (!is_accounted_for && are_kinds).then_some(Role::Unread);
         let is_read = |value: &str| (setting.is_read)(heading, value);
         let is_mentioned = || values.all().any(|own| OURS.mentions_unbuilt(own));
         let is_of_ends =
@@ -224,11 +234,12 @@ impl<'a> Sieve<'a> {
                 (is_cable && values.all().any(is_stated)).then_some(Role::Label)
             }
             _ if purpose != Purpose::Sites && CLASS.contains(&heading) => {
-                let is_known = |own: &str| is_read(own) || is_a_known_class(own);
-                let is_ours =
-                    CLASS[..3].contains(&heading) || values.all().flat_map(Fields::items).all(is_known);
                 // A road's `class` of `planned` is a route that the planner has drawn.
                 let role = (is_cable || CLASS[1..3].contains(&heading)).then_some(Role::Class);
+                let is_known =
+                    |own: &str| is_read(own) || is_a_known_class(own) || (is_cable && OURS.is_unbuilt(own));
+                let is_ours =
+                    CLASS[..3].contains(&heading) || values.all().flat_map(Fields::items).all(is_known);
                 if is_ours || (is_cable && is_mentioned() && !are_kinds) { role } else { unread().or(role) }
             }
             // As a plan has it.
@@ -348,6 +359,5 @@ fn is_a_known_class(text: &str) -> bool {
     classes.is_road(text)
         || classes.is_cable(text)
         || classes.is_other(text)
-        || OURS.is_unbuilt(text)
         || RAILS.iter().chain(WATERS).any(|own| own.eq_ignore_ascii_case(text))
 }

@@ -36,7 +36,8 @@ pub struct Schema {
     pub name: String,
     /// `roads`, `cable` or `sites`.
     of: Vec<String>,
-    /// A layer has all the headings of one of these sets. `HEADING=VALUE` asks for some feature with that value.
+    /// A layer has all the headings of one of these sets. `HEADING=VALUE` asks for some feature with that value, and
+    /// `A|B` for either heading.
     known_by: Vec<Vec<String>>,
     /// Whether its headings are anybody's words, so that a `status` may be about anything.
     pub has_free_tags: bool,
@@ -80,7 +81,7 @@ impl Schema {
         };
         let has = |sign: &String| {
             let (name, value) = sign.split_once('=').map_or((&**sign, None), |(name, own)| (name, Some(own)));
-            let mut fitting = headings.iter().filter(|own| is_heading(name, own));
+            let mut fitting = headings.iter().filter(|own| name.split('|').any(|name| is_heading(name, own)));
             fitting.any(|own| value.is_none_or(|value| has_value(own, &|text| is_value(value, text))))
         };
         let mut all = ALL.iter().filter(|own| own.of.iter().any(|own| own == topic));
