@@ -81,7 +81,7 @@ impl Ways {
         let (mut unpriced, mut words, first) = (HashSet::default(), HashSet::default(), self.ways.len());
         let twins: HashSet<_> =
             layer.twins.into_iter().map(|at| earth::key(earth::to_centimetres(at))).collect();
-        self.drawn.reserve(layer.features.len());
+        self.drawn.reserve(layer.features.iter().filter(|own| own.shape().is_some()).count());
         let has_highways = tags::has_highways(&layer.features);
         let account = reader.account(dataset.file);
         tags::name_classes(layer.features.iter_mut().filter(|_| !is_osm), &hints.columns, account);
