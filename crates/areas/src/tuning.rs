@@ -3,8 +3,9 @@
 use search::Cost;
 use std::time::Duration;
 
-/// Below so many sites with drops, the whole solve is as quick, and takes less work.
-pub const LEAST_SITES: usize = 400_000;
+/// Sites with drops. At a million premises on 32 cores, areas give a better plan and bound after two minutes, but their
+/// first bound comes a minute after the whole solve's. Lower this once it comes sooner (journal/areas.md).
+pub const LEAST_SITES: usize = 1_500_000;
 /// With an area that has more of the sites, the others hardly shorten the solve.
 pub const MOST_SHARE_OF_ONE_AREA: f64 = 0.5;
 /// Prices are found in floating point, which is exact below this.
