@@ -121,6 +121,23 @@ Read these five first:
 | [odd-shapes](odd-shapes.md) | Hubs, remote terminals and deep searches: what broke, and what is still slow |
 | [paused-roots](paused-roots.md) | A draft carries the root itself: its LP, its sweeps and its endgame |
 
+| Countries and rules | |
+|---|---|
+| [areas](areas.md) | A map is divided at the watershed of its exchanges, and why that is not yet quicker at a million premises |
+| [large-areas](large-areas.md) | The endgame shows its bound, and a dispute that is too hard as a whole is patched window by window |
+| [wide-reaches](wide-reaches.md) | Sites that list their insides are trimmed, and a plan with no exchange is rooted, before all else |
+| [deputy](deputy.md) | A deputy for a large job's planner |
+| [block-store](block-store.md) | One transfer, a store for outputs, and the design of a manifest |
+| [slow-links](slow-links.md) | What a map's tasks send between data centres |
+| [longest-route](longest-route.md) | The plain optimum first, then annealing and route cuts |
+| [lengths-in-an-instance](lengths-in-an-instance.md) | How a file states lengths and limits |
+| [rings](rings.md) | Protected sites: the model, plain trees on rings, and why reliability branching lost |
+| [asking-once](asking-once.md) | Published schemas are data, and any other column of kinds is asked about |
+| [published-formats](published-formats.md) | GeoParquet, FlatGeobuf, and layers in several files |
+| [a-countrys-files](a-countrys-files.md) | Where an import and a plan spend their time, and the design of an instance in pieces |
+| [writing-a-geopackage](writing-a-geopackage.md) | A writer that streams |
+| [drops-and-buildings](drops-and-buildings.md) | Drops that keep out of other buildings |
+
 | Proofs | |
 |---|---|
 | [proof-rules](proof-rules.md) | A few rules for many techniques, what they cost, and how they stand attack |

@@ -6,13 +6,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [A column that was added to a published schema is not asked about](a-column-added-to-a-schema-is-not-asked-about.md) | Open |
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
-| [A date that is yet to come, under `built` or `install_date`, counts as built](a-date-to-come-counts-as-built.md) | Open |
-| [A tariff's label that looks like a street turns its row off](a-label-like-a-street-turns-a-tariff-off.md) | Cannot be fixed |
-| [An unknown mark that is typed among known origins passes for one](a-mark-passes-for-an-origin.md) | Cannot be fixed |
+| [A drop misses a narrow gap between areas to avoid](a-drop-misses-a-narrow-gap.md) | Open |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
-| [A status in an unknown language, under an unknown heading, counts as built](a-status-in-an-unknown-language-is-built.md) | Cannot be fixed |
-| [A tariff's word for "any" in an unlisted language turns its row off](a-word-for-anything-turns-a-tariff-off.md) | Cannot be fixed |
+| [A line is dug whatever its `class` says](any-class-of-road-is-dug.md) | Open |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
@@ -34,6 +32,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A rate card that labels a few rows had those off](a-cards-few-labels-turned-their-rows-off.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
 | [`--built 1` freed cable with `abandoned=1`](a-code-for-built-freed-abandoned-cable.md) | Fixed |
+| [A comparison did not add up](a-comparison-did-not-add-up.md) | Fixed |
 | [A plan in another format paid its fees again](a-converted-plan-paid-its-fees-again.md) | Fixed |
 | [A copy of a plan's layers forgot the rented duct that it only taps](a-copy-of-a-plans-layers-forgets-rented-duct.md) | Fixed |
 | [A cost of 1.400 was read as 1.4, though its author's other sheet had decimal commas](a-cost-of-1400-was-read-as-1-4.md) | Fixed |
@@ -43,19 +42,24 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A curve proved a coverage impossible that could be met](a-curve-sought-all-premises-on-the-wrong-part.md) | Fixed |
 | [A zipped Shapefile with a flipped bit was imported as another map](a-damaged-archive-was-another-map.md) | Fixed |
 | [Cable with a date under `decommissioned` was free](a-date-of-removal-left-cable-free.md) | Fixed |
+| [A date that is yet to come, under `built` or `install_date`, counted as built](a-date-to-come-counts-as-built.md) | Fixed |
 | [A decimal comma made two targets](a-decimal-comma-made-two-targets.md) | Fixed |
 | [An edge that was deleted by hand shifted the whole map](a-deleted-edge-shifted-the-map.md) | Fixed |
 | [AddressBase's historical addresses were served](a-demolished-house-was-served.md) | Fixed |
+| [A drop was dug through a neighbour's house](a-drop-is-dug-through-a-neighbours-house.md) | Fixed |
 | [With a reach, `--transit` and no exchange, a plan could lie in a field and meet no road](a-drop-through-a-site-met-no-road.md) | Fixed |
+| [A familiar heading silenced the questions about a file](a-familiar-heading-silenced-questions.md) | Fixed |
 | [Forbidding the road beyond a bridge joined the road before it to that bridge](a-forbidden-road-joined-a-bridge.md) | Fixed |
 | [A variant still cut a road where a forbidden side road had met it](a-forbidden-side-road-left-its-junction.md) | Fixed |
 | [A forced route was paid for beside its built cable](a-forced-route-left-its-built-cable.md) | Fixed |
 | [A plan for one site forgot that site's built drop](a-free-dead-end-hid-a-plans-only-drop.md) | Fixed |
 | [A gnomonic system had two meanings](a-gnomonic-system-had-two-meanings.md) | Fixed |
+| [A tariff that a row above hid was only warned of](a-hidden-tariff-was-only-warned-of.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
 | [Beside a huge prize, `--round auto` left a plan no digits](a-huge-prize-takes-the-digits-of-a-plan.md) | Fixed |
 | [A KML attribute's shown name was passed over](a-kml-fields-shown-name-was-passed-over.md) | Fixed |
 | [A known yes under `source` marked no exchange](a-known-yes-lost-an-exchange.md) | Fixed |
+| [A tariff's label that looks like a street turned its row off](a-label-like-a-street-turns-a-tariff-off.md) | Fixed |
 | [A later phase paid no rent for leased duct](a-later-phase-paid-no-rent.md) | Fixed |
 | [A later spelling of yes beat the first row](a-later-yes-beat-the-first-row.md) | Fixed |
 | [A layer with `kind` and `metres` passed for a plan](a-layer-passed-for-a-plan.md) | Fixed |
@@ -64,6 +68,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A longer row for 1.1 priced the code 1.10](a-longer-row-took-code-1-10.md) | Fixed |
 | [`POP Mairie` under `source` passed for an origin](a-mark-at-a-town-hall-passed-for-an-origin.md) | Fixed |
 | [`OLT` or `POP` under `source` passed for an origin](a-mark-passed-for-an-origin.md) | Fixed |
+| [An unknown mark that is typed among known origins passes for one](a-mark-passes-for-an-origin.md) | Fixed |
 | [A column that the user named did not count](a-named-column-did-not-count.md) | Fixed |
 | [A new exchange's old fee paid for its neighbour](a-new-exchanges-fee-paid-for-its-neighbour.md) | Fixed |
 | [A variant's new tariff lost to a row with more conditions, and "changed nothing"](a-new-tariff-lost-to-a-fuller-row.md) | Fixed |
@@ -83,6 +88,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [With `--transit` and no exchange, a reach took away the plan of one site alone](a-reach-took-a-lone-sites-plan-away.md) | Fixed |
 | [A column of remarks turned its rows of tariffs off, with only a warning](a-remark-turns-a-tariff-off.md) | Fixed |
 | [A user's attribute was lost, or taken for ours](a-renamed-attribute-took-anothers-place.md) | Fixed |
+| [A required site was left out of an optimal plan](a-required-site-is-left-out-of-an-optimal-plan.md) | Fixed |
 | [A restore from hard links whose backup was gone passed for the living disk at the upgrade](a-restore-whose-backup-was-gone-passed-for-the-disk.md) | Fixed |
 | [After a restore, `resume` answered with the optimum of another file](a-restored-job-resumed-as-another-problem.md) | Fixed |
 | [Cable that is to be retired in 2045 was dug again](a-retirement-to-come-left-cable-out.md) | Fixed |
@@ -97,6 +103,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
 | [A GeoJSON shape's own `crs` was passed over](a-shapes-own-crs.md) | Fixed |
 | [A drop round the end of a river took a site's straight drops away](a-slanting-drop-took-straight-ones-away.md) | Fixed |
+| [A status in an unknown language, under an unknown heading, counted as built](a-status-in-an-unknown-language-is-built.md) | Fixed |
 | [Cable that is `Pendiente` under `estado` was free](a-status-with-a-capital-was-built.md) | Fixed |
 | [A stream got a class, and was dug](a-stream-got-a-class.md) | Fixed |
 | [A `Study` misread some arguments](a-study-misread-its-arguments.md) | Fixed |
@@ -117,8 +124,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`--built` was ignored where no column of statuses had its value](a-value-for-built-was-ignored.md) | Fixed |
 | [In Python's tree of a view, an edge had one street's length and another's course](a-views-edge-had-another-streets-course.md) | Fixed |
 | [With a reach, a wide building's built drop was dug again](a-wide-buildings-drop-was-dug-again.md) | Fixed |
+| [A tariff's word for "any" in an unlisted language turned its row off](a-word-for-anything-turns-a-tariff-off.md) | Fixed |
 | [An edge that was added by hand was in no bill](an-added-edge-was-in-no-bill.md) | Fixed |
 | [A cable that one plan had left unbuilt made the next plan's customer pay again](an-earlier-plans-mark-charged-a-later-customer.md) | Fixed |
+| [In Python, an edge with no weight cost 1](an-edge-with-no-weight-cost-one.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [An edit of a prize that sites share missed the bill](an-edit-of-a-shared-prize-missed-the-bill.md) | Fixed |
 | [An instance that was saved again lost its legend, or was refused for its start](an-editor-lost-the-legend.md) | Fixed |
@@ -180,7 +189,9 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`infeasible` rested on one peer's word](infeasible-rested-on-one-peer.md) | Fixed |
 | [A KML's placemarks were lost for their folder or their shape](kml-placemarks-were-lost.md) | Fixed |
 | [The table in a placemark's description was hidden, or lost letters](kml-table-was-misread.md) | Fixed |
+| [Last quarter's premises were won again](last-quarters-premises-are-won-again.md) | Fixed |
 | [A job of 0.2 with a loosely written toll showed other edges after the upgrade](loose-tolls-changed-at-the-upgrade.md) | Fixed |
+| [Lower revenue was called a saving](lower-revenue-is-called-a-saving.md) | Fixed |
 | [Minus zero closed an edge](minus-zero-closed-an-edge.md) | Fixed |
 | [`NA` in a tariff had two readings](na-in-a-tariff-has-two-readings.md) | Fixed |
 | [`NA` in a tariff turned its row off](na-in-a-tariff-turned-its-row-off.md) | Fixed |
@@ -206,6 +217,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The page set a variant beside the newest job of its original's name](page-compares-with-the-wrong-job.md) | Fixed |
 | [A PBF with locations on its ways lost nearly all its roads](pbf-with-locations-on-ways.md) | Fixed |
 | [At a small price, proposed routes cost nothing](proposed-routes-round-to-nothing.md) | Fixed |
+| [Published schemas were misread, with no finding](published-schemas-were-misread.md) | Fixed |
 | [On an undirected view of streets, Python called the dearer direction optimal](python-called-a-dear-edge-of-a-view-optimal.md) | Fixed |
 | [Python reported a negative optimal cost for weights of int32](python-cost-overflows.md) | Fixed |
 | [In a study of a multigraph, a change to one parallel edge hit all, or the wrong one](python-study-ignores-edge-keys.md) | Fixed |
@@ -228,6 +240,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Rows of tariffs priced what they did not name, or nothing, without a word](tariff-rows-misread.md) | Fixed |
 | [The bill misled](the-bill-misled.md) | Fixed |
 | [The first heading that matched won, whatever it held](the-first-heading-won.md) | Fixed |
+| [The page had seven faults](the-page-had-seven-faults.md) | Fixed |
 | [A comment changed the costs, and `check` certified that](toll-comment-changes-cost.md) | Fixed |
 | [`--transit` did nothing with `--reach`](transit-ignored-with-reach.md) | Fixed |
 | [Two currencies were added up](two-currencies-were-added-up.md) | Fixed |
@@ -305,6 +318,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An export from before 0.5 could take the name from another branch of its line](an-old-export-follows-another-branch.md) | Fixed |
 | [A stored job whose file began with `SECTION StartTree` could not be read](an-old-jobs-start-had-a-longer-name.md) | Fixed |
 | [A peer of 0.2 at a new address could not join an upgraded fleet](an-old-peer-at-a-new-address-stayed-alone.md) | Fixed |
+| [An output destroyed the user's own layers](an-output-destroyed-the-users-layers.md) | Fixed |
 | [A deletion that no disk has yet frees the progress of the jobs before it](an-unsynced-forget-frees-a-lines-progress.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
@@ -370,6 +384,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One site's torn records brought a forgotten job back](torn-records-brought-a-forgotten-job-back.md) | Fixed |
 | [Peers with torn revocations let a revoked admin delete a job](torn-revocations-let-a-revoked-user-in.md) | Fixed |
 | [A flipped bit in each of two old records stopped every job](two-damaged-records-stop-the-fleet.md) | Fixed |
+| [Two peers shared a directory on NFS](two-peers-shared-a-directory-on-nfs.md) | Fixed |
 | [One failed read cost a saved run its certificate so far](unread-fragments-are-given-up.md) | Fixed |
 | [Peers that could not read their disks at one start came up as a new, empty fleet](unreadable-disks-are-taken-for-empty.md) | Fixed |
 | [`what-if` deleted the original's saved run while its answer was in no file](what-if-deleted-the-originals-run.md) | Fixed |
@@ -405,6 +420,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer whose machine had been suspended did not know that it had stood still, and obeyed a user who was revoked meanwhile](suspended-peer-obeys-a-revoked-user.md) | Fixed |
 | [The manual's way to change the shared token left the old one at machines with their own files](the-manual-left-the-old-shared-token.md) | Fixed |
 | [`revoke --unlisted` counted a peer of 0.2, which went on obeying the user](unlisted-revoke-succeeds-at-peers-that-ignore-it.md) | Fixed |
+| [Unread columns travelled with the job](unread-columns-travelled-with-the-job.md) | Fixed |
 
 ## Class 4: A crash, a hang, or memory without bound
 
@@ -422,6 +438,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
 | [An import that fitted the peer was refused for good](a-crowded-import-is-called-too-large.md) | Fixed |
 | [A curve that runs out of memory may show no points](a-curve-short-of-memory-shows-no-points.md) | Fixed |
+| [A dense town with no exchange had no bound](a-dense-town-with-no-exchange-had-no-bound.md) | Fixed |
 | [The page could not ban or force some drops](a-drop-was-not-found-by-its-site.md) | Fixed |
 | [The end of a job that its peer can only just read is never shown](a-failed-job-that-barely-fits-is-never-shown.md) | Fixed |
 | [A site's first cut had a dead arc, and a build with assertions panicked](a-first-cut-had-a-dead-arc.md) | Fixed |
@@ -434,12 +451,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A KML number was text under its shown name](a-kml-number-was-text-under-its-shown-name.md) | Fixed |
 | [Full disks could not forget a large job that had been resumed](a-large-tree-kept-full-disks-from-forgetting.md) | Fixed |
 | [Under a limit on addresses, a peer of many threads fails a job that fits its memory](a-limit-on-addresses-fails-jobs-that-fit.md) | Fixed |
+| [A long reach stalled in probing, and outlived its cancel](a-long-reach-stalled-and-outlived-its-cancel.md) | Fixed |
 | [A million premises with revenues in cents were refused](a-million-revenues-were-refused.md) | Fixed |
 | [A solve under a limit on memory aborted now and then as a thread began](a-new-thread-aborted-a-solve.md) | Fixed |
 | [A peer that booted before its name server exited with the code that no supervisor restarts](a-passing-fault-ended-a-peer-for-good.md) | Fixed |
 | [A peer never got ready, over an infeasible job whose file was lost](a-peer-owed-a-verdict-that-it-could-not-check.md) | Fixed |
 | [A peer whose limit on data leaves no room for one job's file aborts at every start](a-peer-short-of-memory-aborts-at-every-start.md) | Fixed |
 | [A region that fell into many pieces showed a bound of 0 for minutes](a-piece-waited-and-no-bound-showed.md) | Fixed |
+| [A plan of over 2 GiB panicked as a GeoPackage](a-plan-over-2-gib-panicked.md) | Fixed |
 | [A poll took a keeper's old boot for its new one, and its peer refused for ever](a-poll-took-an-old-boot-for-a-new-one.md) | Fixed |
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
 | [Recovered peers were never ready, and could not retire the site that was lost](a-recovered-fleet-was-never-ready.md) | Fixed |
@@ -526,6 +545,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
 | [A thread waited for a task that it was in the middle of](thread-waited-for-its-own-task.md) | Fixed |
 | [A peer whose revocations were torn exited for good, if a site had been added](torn-revocations-lost-an-added-site.md) | Fixed |
+| [Touching areas to avoid stalled an import](touching-areas-to-avoid-stall-an-import.md) | Fixed |
 | [Every ended job's tree stayed in every peer's memory](trees-of-ended-jobs-fill-the-memory.md) | Fixed |
 | [Two keepers that had moved were heard in turn, and never taken in](two-moved-keepers-were-heard-in-turn.md) | Fixed |
 | [Two peers that beat in step swapped a lighter job, which hardly advanced](two-peers-swap-a-lighter-job.md) | Fixed |
@@ -553,7 +573,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
-| [Origins or kinds of cable that are all unknown words need a flag](two-plain-words-need-a-flag.md) | Cannot be fixed |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
 | [One user's batch of maps takes the helpers that another user's map is due](a-batch-of-maps-takes-another-users-helpers.md) | Fixed |
 | [A batch was half submitted](a-batch-was-half-submitted.md) | Fixed |
@@ -600,9 +619,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A disk that hung was given 64 threads, and its fleet was too slow to change keepers](a-hung-disk-took-every-thread.md) | Fixed |
 | [During an upgrade, a job that no peer can do may wait to be set aside](a-job-waits-for-the-keepers-to-be-upgraded.md) | Fixed |
 | [A job that had lost its file barred its own export, and nothing said how to go on](a-job-without-its-file-barred-its-export.md) | Fixed |
+| [A job's `seconds` went back](a-jobs-seconds-went-back.md) | Fixed |
 | [After a blackout, a keeper could send long votes abroad for a moment](a-keeper-sends-long-votes-after-a-blackout.md) | Fixed |
 | [A KML's hidden folder was read with no word of that](a-kmls-hidden-folder-was-read-unsaid.md) | Fixed |
 | [A large city showed no tree](a-large-city-showed-no-tree.md) | Fixed |
+| [A large machine that only helped served one planner for good](a-large-helper-served-one-planner-for-good.md) | Fixed |
 | [One finely drawn outline kept `import` busy for minutes](a-large-outline-took-minutes.md) | Fixed |
 | [A KML's late declaration crashed the import](a-late-declaration-crashed-the-import.md) | Fixed |
 | [A layer in UTF-16 was said to have no sites](a-layer-in-utf-16-had-no-sites.md) | Fixed |
@@ -620,6 +641,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A new fleet of one that moves in its first moment waits for its old address](a-new-peer-waits-for-its-old-address.md) | Fixed |
 | [A road's new surface refused a plan from 0.4](a-new-surface-refused-an-older-plan.md) | Fixed |
 | [A peer that had been paused advised `gridwise recover`, while every keeper lived](a-paused-peer-advised-a-recovery.md) | Fixed |
+| [A peer took two beats or more to leave a search for a root](a-peer-took-two-beats-to-leave-a-search.md) | Fixed |
 | [A peer waited for ever to store the end of a job whose file was lost](a-peer-waits-to-store-an-end-without-a-file.md) | Fixed |
 | [A penalty that no plan needs refused a map with sites](a-penalty-overflowed-the-tolls.md) | Fixed |
 | [A penalty with which the tolls just fit refused a map](a-penalty-that-just-fits-refuses-a-map.md) | Fixed |
@@ -627,6 +649,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A phase that served nobody was refused if its layers were two files](a-phase-in-layers-that-served-nobody-is-refused.md) | Fixed |
 | [A first phase that had served nobody was refused as cables alone](a-phase-that-served-nobody-was-refused.md) | Fixed |
 | [A plan as a Shapefile was taken for one from 0.3](a-plan-as-a-shapefile-was-taken-for-an-old-one.md) | Fixed |
+| [A plan had cables of no length](a-plan-had-cables-of-no-length.md) | Fixed |
 | [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
 | [A peer that fetched a job's answer made the job unreadable](a-refill-made-a-job-unreadable.md) | Fixed |
 | [A refused cancellation cancelled](a-refused-cancel-cancelled.md) | Fixed |
@@ -675,6 +698,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`estimate --seconds 1` had not ended after 250 s](an-estimate-never-ended.md) | Fixed |
 | [An exchange's built drop had a customer for its site](an-exchanges-drop-was-given-to-a-customer.md) | Fixed |
 | [A plan of 0.2 with no cable was refused](an-old-plan-with-no-cable-was-refused.md) | Fixed |
+| [An output ignored its extension](an-output-ignored-its-extension.md) | Fixed |
 | [An urgent job waited for memory half as long as the light ones had run](an-urgent-job-waited-out-grown-turns.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [Answers waited for a refill, and an acknowledged job was denied](answers-waited-for-a-refill.md) | Fixed |
@@ -729,6 +753,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A fleet of 54 refused reads for up to a minute after a large blow](large-fleets-refuse-for-over-15-seconds.md) | Fixed |
 | [`--layers` overwrote the plan that `what-if` started from](layers-overwrite-an-input.md) | Fixed |
 | [A map with no exchange was not rooted once its tolls were lean, and its proof stalled](lean-tolls-lose-the-rooting.md) | Fixed |
+| [Leaves followed a mixture of divisions](leaves-followed-a-mixture-of-divisions.md) | Fixed |
 | [A job that outgrows the small peers can make many of them run short at once](many-small-peers-try-a-large-job.md) | Fixed |
 | [`may-wipe` never freed a leaf, and a new peer denied that a machine existed](may-wipe-did-not-ask-the-fleet.md) | Fixed |
 | [R's `NA` beside `Asphalt` was refused](na-beside-asphalt-was-refused.md) | Fixed |
@@ -753,6 +778,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The page's what-if test clicked a popup that was fading out](page-test-clicks-a-fading-popup.md) | Fixed |
 | [Parameters and flags were dropped unsaid](parameters-were-dropped-unsaid.md) | Fixed |
 | [A site that lacked twenty jobs compared each of them eight times](passes-repeat-each-other.md) | Fixed |
+| [Placing a presolve counted below zero](placing-a-presolve-counted-below-zero.md) | Fixed |
 | [Input with only one reading was refused](plain-input-was-refused.md) | Fixed |
 | [`plan` refused every answer and plan of 0.2](plan-refused-the-answers-of-0-2.md) | Fixed |
 | [The check of probing took the square of the sites that share two places](probing-searched-a-masts-clauses.md) | Fixed |
@@ -816,6 +842,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One line end changed the cost of an old file, and nothing said why](tolls-become-comments-unsaid.md) | Fixed |
 | [Between towns, lengths were on a sphere](town-lengths-on-a-sphere.md) | Fixed |
 | [On real graphs, the whole fleet's pace dipped at fixed ages, and a crash got the blame](trials-stall-the-whole-fleet.md) | Fixed |
+| [Two kinds of cgroup limit were not seen](two-cgroup-limits-were-not-seen.md) | Fixed |
+| [Origins or kinds of cable that are all unknown words needed a flag](two-plain-words-need-a-flag.md) | Fixed |
 | [A variant of a variant said what was no longer so](variant-keeps-stale-notes.md) | Fixed |
 | [A variant took memory by the highest number of a vertex](variants-took-memory-by-the-highest-number.md) | Fixed |
 | [what-if dropped its phases unsaid](what-if-dropped-phases-unsaid.md) | Fixed |

@@ -1,6 +1,6 @@
 # Unread columns travelled with the job
 
-Class 3, as a leak. Fixed.
+Class 3. Fixed. It is a leak.
 
 **Seen.** A sheet's `email` was in the instance, which every peer stores and every reader may fetch, and in the plan, which goes to contractors. Every column of the roads was in the instance too, and every column of existing cable in both.
 
