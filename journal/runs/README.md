@@ -6,6 +6,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | | |
 |---|---|
 | [promise-checks](promise-checks.md) | Each check of the promises from recorded histories, and what failed |
+| [checks-of-0.6](checks-of-0.6.md) | The promises, the old bugs and the fuzzers, and tries to forge the rules for areas, routes and rings |
 | [promise-list](promise-list.md) | The 74 promises that those checks cite, and which gives way where they conflict |
 | [scenarios-and-variants](scenarios-and-variants.md) | Every scenario once, and what variants of the known bugs found |
 | [pace-without-faults](pace-without-faults.md) | Why throughput on real graphs missed its promise: runs with no fault miss it too |
