@@ -213,7 +213,7 @@ This is the changelog as it stood at release 0.5 (550fb3df), when it named each 
 - Arcs in cable, areas and buildings, and compound coordinate systems such as `EPSG:25832+7837`.
 
 **Plans and bills**
-- `gridwise curve` shows spend against premises served, and finds a plan and a bound for a `--coverage` or a `--budget`, here or on a fleet. See [docs/guide/board.md](../docs/guide/board.md).
+- `gridwise curve` shows spend against premises served, and finds a plan and a bound for a `--coverage` or a `--budget`, here or on a fleet. See [The guide](../docs/guide/coverage.md).
 - `gridwise plan` writes a stored answer's plan again. Python has `import_map`, `curve`, and a study's `layers` and `write`.
 - The headings of UPRN files, the FCC's fabric and France's BAN are known, and `--column` names any other. Sites of such a file that had their rows' numbers for ids now have its own.
 - A site may stand for many `premises`, and tariffs may have fixed costs for a `connection` and a `premise`. Every served site pays them, wherever it lies.

@@ -59,7 +59,7 @@ The shorter the reach, the more sites lie out of reach of any road, side by side
 
 ## When one more road can still raise the optimum
 
-`crates/maps/tests/imports/properties.rs` holds random maps to this, and to the same for existing cable. The rules for drops leave four exceptions, all in [the documents](../docs/guide/roads.md#what-the-optimum-is-over):
+`crates/maps/tests/imports/properties.rs` holds random maps to this, and to the same for existing cable. The rules for drops leave four exceptions, all in [the documents](../docs/reference/network.md):
 the new road takes the place of a site's third, or makes a drop 100 m longer than its shortest; it leads to another at the same price; it comes within reach of a site that had drops;
 or it is nearer than a drop that slanted round the end of a river. In longer runs of the tests the last first showed at seed 1,668 for a road, and 2,111 for a cable.
 A road that joins two parts of the roads also takes away the long drops that led from one to the other. Existing cable did too, [and no longer does](bugs/existing-cable-took-drops-away.md).

@@ -4,7 +4,7 @@
 proved the optimum of a poorer network than the planner's, and said nothing. One plan was 27% too dear.
 
 Refusing such files would be right too, but it would refuse nearly every road layer. So `maps/src/join/` joins them.
-[docs/guide/planning.md](../docs/guide/planning.md) has the rules.
+[The reference](../docs/reference/network.md#between-towns) has the rules.
 
 ## Checked on real roads
 

@@ -3,7 +3,7 @@
 Class 1. Cannot be fixed.
 
 **Seen.** A farm 300 m from the street costs 300. With a track that passes it and goes a long way round, it costs 2,300. Each figure is the true optimum over the drops that
-[the documents](../../docs/guide/roads.md#what-the-optimum-is-over) state. For existing cable [most ways are mended](existing-cable-took-drops-away.md), and these are left:
+[the documents](../../docs/reference/network.md) state. For existing cable [most ways are mended](existing-cable-took-drops-away.md), and these are left:
 
 - A second cable brings an island into use that is over 100 m nearer to a site than the island of the first. So it is with two cables that are over 100 m apart, and no road within 1 km.
 - With no exchange, a second cable makes another part the one that is nearest to most sites. Drops to the first are then held to the 100 m.
