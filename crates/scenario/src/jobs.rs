@@ -175,6 +175,7 @@ impl Tree {
             rounds: self.rounds,
             tile_us: self.tile_us,
             output_bytes: 0,
+            widest: 0,
         };
         let mut file = tree.to_string();
         Synthetic::parse(file.as_bytes())?;

@@ -33,6 +33,11 @@ impl Task {
         Assignment { job: self.job, activity, nodes: self.nodes }
     }
 
+    /// If it is one of a presolve's.
+    pub fn errand(&self) -> Option<&tasks::Task> {
+        if let Work::Task(task, _) = &self.work { Some(task) } else { None }
+    }
+
     /// The job and the part, if it is a search.
     pub fn searches(&self) -> Option<(JobId, u32)> {
         match self.work {

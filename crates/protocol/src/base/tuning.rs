@@ -285,6 +285,8 @@ pub const HELPERS_FOR_A_DEPUTY: usize = 8;
 pub const HELPERS_TO_KEEP_A_DEPUTY: usize = 2;
 /// A helper's thread holds up to so many short tasks, which covers a round trip that is twice as long as one.
 pub const TASKS_PER_THREAD: usize = 3;
+/// The usual time of a task is the running mean of about so many.
+pub const TASKS_PER_MEAN: u32 = 8;
 /// A task that has been out so many times longer than is usual goes to a second helper too.
 pub const SLOW_TASK_FACTOR: u32 = 2;
 /// A task goes abroad if its own blocks come to no more than this for each second that it takes. So a dozen threads fill 100 Mbit/s.

@@ -42,6 +42,8 @@ pub struct Synthetic {
     pub tile_us: u64,
     /// Their outputs are padded to this size.
     pub output_bytes: u64,
+    /// With any, one tile in 32 is so many times the work, and wants as many threads. Each then says how long it takes.
+    pub widest: u64,
 }
 
 impl Synthetic {
@@ -62,6 +64,7 @@ impl Synthetic {
             rounds: 1,
             tile_us: 0,
             output_bytes: 0,
+            widest: 0,
         }
     }
 
@@ -91,6 +94,7 @@ impl Synthetic {
                 "rounds" => (&mut tree.rounds, 1000),
                 "tile_us" => (&mut tree.tile_us, 1_000_000),
                 "output_bytes" => (&mut tree.output_bytes, 8 << 20),
+                "widest" => (&mut tree.widest, 64),
                 _ => return Err(fault(&format!("unknown key `{key}`"))),
             };
             let value = value.parse().ok().filter(|&value| value <= most);
@@ -171,6 +175,9 @@ impl fmt::Display for Synthetic {
         }
         if self.output_bytes > 0 {
             write!(f, "output_bytes={} ", self.output_bytes)?;
+        }
+        if self.widest > 0 {
+            write!(f, "widest={} ", self.widest)?;
         }
         if prunes + lean > 0 {
             write!(f, "prunes={prunes} lean={lean} ")?;

@@ -26,9 +26,12 @@ impl Tiled {
         let (shared, tree) = (Block::new([self.bookmark(), self.tree.plan()].concat()), self.tree);
         let task = |tile: u64| {
             // From a half to one and a half times as long, since places differ.
-            let micros = tree.tile_us / 2 + mix(tree.seed ^ tile) % tree.tile_us.max(1);
-            let own = Block::new([micros, tile, tree.seed, tree.output_bytes].map(u64::to_le_bytes).concat());
-            Task::new(Synthetic::TASK, vec![shared.clone(), own]).reusable(self.round == 0)
+            let width = if tile % 32 == 16 { tree.widest.max(1) } else { 1 };
+            let micros = width * (tree.tile_us / 2 + mix(tree.seed ^ tile) % tree.tile_us.max(1));
+            let words = [micros, tile, tree.seed].into_iter().chain((width > 1).then_some(width));
+            let own = Block::new(words.chain([tree.output_bytes]).flat_map(u64::to_le_bytes).collect());
+            let task = Task::new(Synthetic::TASK, vec![shared.clone(), own]).reusable(self.round == 0);
+            task.wanting(width as usize).lasting(Duration::from_secs(width.min(tree.widest)))
         };
         (0..tree.tiles).map(task).collect()
     }
@@ -81,13 +84,20 @@ impl Synthetic {
     /// The kind of its tasks.
     pub const TASK: &str = "synthetic";
 
+    /// How many times the work of the others it is, if it is a wide tile.
+    pub fn width_of(task: &Task) -> Option<u64> {
+        let own = task.inputs().last().filter(|_| task.kind() == Self::TASK)?;
+        let ([_, _, _, width, _], []) = own.bytes().as_chunks() else { return None };
+        Some(u64::from_le_bytes(*width))
+    }
+
     pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
         let micros = task.inputs().last().and_then(|own| own.bytes().first_chunk());
         let micros = micros.ok_or_else(|| Failure("not a synthetic task".into()))?;
         if interrupted() {
             return Ok(None);
         }
-        std::thread::sleep(Duration::from_micros(u64::from_le_bytes(*micros)));
+        std::thread::sleep(Duration::from_micros(u64::from_le_bytes(*micros) / task.threads() as u64));
         Ok(Some(output_of(task)))
     }
 }

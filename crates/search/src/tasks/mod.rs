@@ -12,6 +12,7 @@ use crate::flaws::{Flaw, is_planted};
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 /// Of a block or a task: the first 128 bits of a BLAKE3 hash. A task's has a flag in place of one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,6 +85,8 @@ pub struct Task {
     name: Name,
     kind: Arc<str>,
     inputs: Arc<[Block]>,
+    threads: usize,
+    guess: Option<Duration>,
 }
 
 impl Task {
@@ -96,7 +99,30 @@ impl Task {
         for input in inputs.iter().skip(is_planted(Flaw::NamesOmitAnInput).into()) {
             hasher.update(&input.name().0);
         }
-        Self { name: Name::of(&hasher), kind: kind.into(), inputs: inputs.into() }.reusable(false)
+        Self { name: Name::of(&hasher), kind: kind.into(), inputs: inputs.into(), threads: 1, guess: None }
+            .reusable(false)
+    }
+
+    /// It gets so many threads, or all of a machine that has fewer. That is no part of its name.
+    #[must_use]
+    pub fn wanting(self, threads: usize) -> Self {
+        Self { threads: threads.max(1), ..self }
+    }
+
+    /// A guess at its time on one thread, which is no part of its name either. Only the ratios of such guesses matter.
+    /// The longest task that waits goes first, and none counts as slow for being large.
+    #[must_use]
+    pub fn lasting(self, guess: Duration) -> Self {
+        Self { guess: Some(guess).filter(|guess| !guess.is_zero()), ..self }
+    }
+
+    /// For a runner, those that it may use.
+    pub fn threads(&self) -> usize {
+        self.threads
+    }
+
+    pub fn guess(&self) -> Option<Duration> {
+        self.guess
     }
 
     #[must_use]

@@ -45,6 +45,20 @@ fn a_fleet_shares_a_round() {
 }
 
 #[test]
+fn a_task_that_wants_eight_threads_gets_them_or_all_that_a_machine_has() {
+    // Four rounds of 310 tiles of a second, and ten of eight seconds. The planner's own thread takes a second for either.
+    let seconds = |site: &[usize]| {
+        let tree = Synthetic { tiles: 320, rounds: 4, widest: 8, ..Synthetic::new(1, 2) };
+        let mut fleet = Stage::of_shape(&[site; 3], TILE * 10, vec![Subject::synthetic(tree, 1, 0)]);
+        fleet.submit(fleet.ranked[0], 0..1);
+        fleet.seconds_to_optimum()
+    };
+    let mixed = [[8; 10], [1; 10]].concat();
+    let [eight, mixed, two, one] = [&[8; 10][..], &mixed, &[2; 40], &[1; 80]].map(seconds);
+    assert!(eight.max(mixed) < 20.0 && (22.0..30.0).contains(&two) && one > 36.0);
+}
+
+#[test]
 fn a_round_gets_its_share_from_a_search_that_has_the_whole_fleet() {
     let mut fleet = Stage::new(3, 20, TILE, vec![job(1 << 30, 0), job(1, 0).with_tiles(1200, 1)]);
     fleet.submit(fleet.ranked[0], 0..1);

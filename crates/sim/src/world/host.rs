@@ -7,6 +7,7 @@ use protocol::{
     Bytes, Config, Effect, Ending, Event, Key, Lane, MAX_MESSAGE_BYTES, Order, Peer, Report, RequestId, Task,
     WorkerId,
 };
+use search::synthetic::Synthetic;
 use search::tasks::Notice;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -307,8 +308,12 @@ impl World {
         thread.task = Some(worker);
         thread.assignment = Some(task.assignment());
         thread.ending = false;
+        let nodes = task.errand().and_then(|it| Some(Synthetic::width_of(it)? as f64 / it.threads() as f64));
         thread.worker.start(task);
-        self.schedule_node(machine, index);
+        match nodes {
+            Some(nodes) => self.schedule_step(machine, index, self.physics.node_time.mul_f64(nodes)),
+            None => self.schedule_node(machine, index),
+        }
     }
 
     fn order(&mut self, machine: usize, worker: WorkerId, order: Order) {

@@ -25,6 +25,7 @@ pub enum Tasks {
         name: Name,
         kind: String,
         inputs: Vec<Input>,
+        threads: u32,
     },
     Withdraw(Name),
     /// The planner of this boot has them, or is being sent them.

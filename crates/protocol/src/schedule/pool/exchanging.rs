@@ -3,8 +3,9 @@
 use super::Pool;
 use super::task::{Errand, Task};
 use super::tasks::Exchange;
-use super::tasks::dispatch::{Dispatch, offer_at_home};
+use super::tasks::dispatch::Dispatch;
 use super::tasks::errands::Errands;
+use super::tasks::offers::offer_at_home;
 use super::workers::{Slot, State};
 use crate::base::bookmark;
 use crate::base::message::{Body, Tasks};
@@ -71,15 +72,11 @@ impl Pool {
                 errands.on_offer(out);
                 let running = self.workers.iter_mut().filter(|slot| slot.job == id && slot.is_active());
                 let output = jobs.get(id).and_then(|job| job.plans.outputs()?.get(name));
-                match (
-                    running
-                        .map(|slot| &mut slot.task)
-                        .find(|it| it.errand().is_some_and(|it| it.name == name)),
-                    output,
-                ) {
-                    (Some(task), _) => *task = Task::Errand(Errand { name, planner: from, boot }),
-                    (None, Some(output)) => send_output(from, id, boot, name, output, out),
-                    (None, None) => errands.give_back(name),
+                let mut tasks = running.map(|slot| &mut slot.task);
+                match (tasks.find(|it| it.errand().is_some_and(|it| it.name == name)), output) {
+                    (Some(Task::Errand(errand)), _) => (errand.planner, errand.boot) = (from, boot),
+                    (_, Some(output)) => send_output(from, id, boot, name, output, out),
+                    (_, None) => errands.give_back(name),
                 }
             }
         }
@@ -128,7 +125,7 @@ impl Pool {
         job: &mut Job,
         out: &mut Outbox,
     ) {
-        let Some(&Errand { name, planner, boot }) = slot.task.errand() else { return };
+        let Some(&Errand { name, planner, boot, .. }) = slot.task.errand() else { return };
         let is_own = planner == out.me();
         match output.filter(|output| is_own || output.len() <= LARGEST_OUTPUT) {
             Some(output) => {
@@ -230,7 +227,10 @@ impl Pool {
                 && let Some(job) = jobs.wake(id)
             {
                 self.exchange.dispatches.entry(id).and_modify(|it| it.hold(task.name(), out.me(), out));
-                let errand = Errand { name: task.name(), planner: out.me(), boot: out.config().boot() };
+                let threads = task.threads().min(out.threads());
+                let errand =
+                    Errand { name: task.name(), planner: out.me(), boot: out.config().boot(), threads };
+                let task = task.wanting(threads);
                 self.workers.start(job, Task::Errand(errand), Work::Task(task, out.config().run_task), out);
             }
         }
@@ -244,7 +244,7 @@ impl Pool {
                     self.exchange.errands.get_mut(&key).and_then(|it| it.take(out))
                 && let Some(job) = jobs.wake(id)
             {
-                let errand = Task::Errand(Errand { name, planner, boot });
+                let errand = Task::Errand(Errand { name, planner, boot, threads: task.threads() });
                 self.workers.start(job, errand, Work::Task(task, out.config().run_task), out);
             }
         }
@@ -271,7 +271,8 @@ impl Pool {
         // A job that is drawn earlier takes the threads of later ones, as their tasks end.
         let is_errand =
             |slot: &Slot| slot.is_active() && slot.task.errand().is_some_and(|it| it.planner != out.me());
-        let for_errands = (self.free_threads(out) + self.workers.count(is_errand))
+        let lent = self.workers.iter().filter(|slot| is_errand(slot)).filter_map(|slot| slot.task.errand());
+        let for_errands = (self.free_threads(out) + lent.map(|it| it.threads).sum::<usize>())
             .saturating_sub(self.threads_in_pools(None));
         let mut left = for_errands;
         for key @ (id, planner) in self.planners_by_draw(jobs, out) {
@@ -287,7 +288,8 @@ impl Pool {
             let own = self.workers.iter().filter(|slot| slot.job == id && !slot.is_dismissed());
             let running = own.filter_map(|slot| slot.task.errand()).filter(|it| it.planner == planner);
             errands.answer(key, threads, running.clone().map(|it| it.name), on_beat, out);
-            left = if errands.has_queue() { 0 } else { left.saturating_sub(running.count()) };
+            left =
+                if errands.has_queue() { 0 } else { left.saturating_sub(running.map(|it| it.threads).sum()) };
             jobs.hints_mut(id)
                 .into_iter()
                 .for_each(|hints| hints.invited = hints.invited.max(Some(errands.invited)));

@@ -2,7 +2,7 @@
 
 use super::Pool;
 use super::division::threads_elsewhere;
-use super::task::Task;
+use super::task::{Errand, Task};
 use super::workers::Slot;
 use crate::base::outbox::Outbox;
 use crate::base::task::Means;
@@ -66,10 +66,11 @@ impl Pool {
         {}
     }
 
-    /// What presolves use beyond their workers' own threads, `except` for that job's.
+    /// What presolves and tasks use beyond their workers' own threads, `except` for that job's presolve.
     pub fn threads_in_pools(&self, except: Option<JobId>) -> usize {
         let more = |slot: &Slot| match slot.task {
             Task::Presolve { means, .. } if slot.is_active() && Some(slot.job) != except => means.threads - 1,
+            Task::Errand(Errand { threads, .. }) if slot.is_active() => threads.saturating_sub(1),
             _ => 0,
         };
         self.workers.iter().map(more).sum()

@@ -26,6 +26,7 @@ pub struct Errand {
     pub name: Name,
     pub planner: PeerId,
     pub boot: u32,
+    pub threads: usize,
 }
 
 /// What a worker has been told of: the last draft and the cheapest whole solution.

@@ -3,20 +3,20 @@
 //! All of it is hints. Helpers of the planner's own site come first. A task whose lease runs out is given again, and one
 //! that is slow is given to a second helper as well, once none is left to begin.
 
+use super::leases::{Helper, Lease, Pace};
+use super::offers::offer;
 use crate::base::message::{Body, Input, Tasks};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
     ABROAD_BLOCK_BYTES_PER_SECOND, ABROAD_BYTES_PER_SECOND, GATEWAYS, LARGEST_ENCLOSED_BLOCK,
-    OFFERS_PER_TASK, SLOW_TASK_FACTOR, SMALL_BLOCK_BYTES, TASKS_PER_THREAD,
+    SLOW_TASK_FACTOR, SMALL_BLOCK_BYTES, TASKS_PER_THREAD,
 };
 use crate::overlay::Overlay;
-use crate::schedule::machines::idle_machines;
 use crate::truth::blocks::{Blocks, id_of};
 use crate::truth::{Job, Jobs};
 use crate::{JobId, MAX_BLOB_BYTES, PeerId, Time};
-use rand::seq::IteratorRandom;
-use search::mix;
 use search::tasks::{Block, Name, Task};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -26,16 +26,16 @@ pub struct Dispatch {
     /// It began from a draft, so an earlier planner may have left outputs on a disk.
     is_successor: bool,
     open: BTreeMap<Name, Open>,
-    /// The open tasks that nobody holds, in the order of their posting.
-    waiting: BTreeMap<u64, Name>,
+    /// The open tasks that nobody holds, in the order in which they go.
+    waiting: BTreeMap<Place, Name>,
     serial: u64,
     /// This peer is among them, for its own threads.
     helpers: BTreeMap<PeerId, Helper>,
     /// For each block that is sent by name, those who were told to fetch it, in that order.
     receivers: BTreeMap<Name, Vec<PeerId>>,
-    /// When the batch was posted, and the usual time from giving one of its tasks to having the output.
+    /// When the batch was posted.
     began: Time,
-    usual: Option<Duration>,
+    pace: Pace,
     offered: Option<Time>,
     /// When to ask the other sites what earlier jobs have left. A site with threads for all tasks is quicker without.
     asks_abroad: Option<Time>,
@@ -45,27 +45,18 @@ pub struct Dispatch {
     pub has_shared: bool,
 }
 
+/// The longest come first, and then those that were posted first.
+type Place = (Reverse<Option<Duration>>, u64);
+
 struct Open {
     task: Task,
-    serial: u64,
+    place: Place,
     posted: Time,
     /// The planner has nothing else to do, so its pool's threads are free.
     is_awaited: bool,
     /// Which of its inputs travel with it.
     is_enclosed: Vec<bool>,
     holders: Vec<PeerId>,
-}
-
-#[derive(Default)]
-struct Helper {
-    threads: usize,
-    heard: Time,
-    held: BTreeMap<Name, Lease>,
-}
-
-struct Lease {
-    given: Time,
-    renewed: Time,
 }
 
 impl Dispatch {
@@ -94,7 +85,7 @@ impl Dispatch {
         self.ask_for_outputs(&holders, tasks.iter().map(Task::name), out);
         self.asks_abroad = Some(out.now() + out.timing.steal());
         if self.open.is_empty() {
-            (self.began, self.usual, self.offered) = (out.now(), None, None);
+            (self.began, self.pace.usual, self.offered) = (out.now(), None, None);
         }
         let mut uses = BTreeMap::<Name, usize>::new();
         tasks.iter().flat_map(Task::inputs).for_each(|block| *uses.entry(block.name()).or_default() += 1);
@@ -105,13 +96,14 @@ impl Dispatch {
         for task in tasks {
             if !self.open.contains_key(&task.name()) {
                 self.serial += 1;
-                self.waiting.insert(self.serial, task.name());
+                let place = (Reverse(task.guess()), self.serial);
+                self.waiting.insert(place, task.name());
                 let is_enclosed = task.inputs().iter().map(is_enclosed).collect();
                 self.open.insert(
                     task.name(),
                     Open {
                         task,
-                        serial: self.serial,
+                        place,
                         posted: out.now(),
                         is_awaited: false,
                         is_enclosed,
@@ -148,13 +140,12 @@ impl Dispatch {
     /// Ends a task that `author` has run, or that is not wanted. Returns whether it was open.
     pub fn close(&mut self, name: Name, author: Option<PeerId>, out: &mut Outbox) -> bool {
         let Some(open) = self.open.remove(&name) else { return false };
-        self.waiting.remove(&open.serial);
+        self.waiting.remove(&open.place);
         for holder in open.holders {
             let Some(helper) = self.helpers.get_mut(&holder) else { continue };
             match helper.held.remove(&name) {
                 Some(lease) if Some(holder) == author => {
-                    let time = out.since(lease.given);
-                    self.usual = Some(self.usual.map_or(time, |usual| (usual * 7 + time) / 8));
+                    self.pace.note(&open.task, out.since(lease.given));
                     helper.heard = out.now();
                 }
                 _ if holder != out.me() => out.send(holder, Body::Tasks(self.job, Tasks::Withdraw(name))),
@@ -202,12 +193,8 @@ impl Dispatch {
             return;
         };
         open.holders.push(holder);
-        self.waiting.remove(&open.serial);
-        self.helpers
-            .entry(holder)
-            .or_default()
-            .held
-            .insert(name, Lease { given: out.now(), renewed: out.now() });
+        self.waiting.remove(&open.place);
+        self.helpers.entry(holder).or_default().hold(&open.task, out);
     }
 
     pub fn release(&mut self, name: Name, holder: PeerId) {
@@ -215,7 +202,7 @@ impl Dispatch {
         let Some(open) = self.open.get_mut(&name) else { return };
         open.holders.retain(|&other| other != holder);
         if open.holders.is_empty() {
-            self.waiting.insert(open.serial, name);
+            self.waiting.insert(open.place, name);
         }
     }
 
@@ -234,7 +221,10 @@ impl Dispatch {
     /// What a free thread of this peer would run. While the planner works on, the helpers have a head start.
     pub fn next_for_own_thread(&self, out: &mut Outbox) -> Option<Task> {
         let me = out.me();
-        let mut is_due = |open: &Open| open.is_awaited || out.is_due(open.posted + out.timing.steal());
+        let mut is_due = |open: &Open| {
+            (open.is_awaited && open.task.threads() <= out.threads().max(1))
+                || out.is_due(open.posted + out.timing.steal())
+        };
         let next = self.waiting.values().copied().find(|name| is_due(&self.open[name]));
         let next =
             next.or_else(|| self.slow(out).into_iter().find(|name| self.open[name].holders != [me]))?;
@@ -260,42 +250,75 @@ impl Dispatch {
         let all_threads: usize = able.iter().map(|(_, threads)| threads).sum();
         // Short tasks queue at their helpers, which would otherwise stand still for a round trip after each.
         let deepest =
-            if self.usual.is_some_and(|usual| usual < out.timing.beat) { TASKS_PER_THREAD } else { 1 };
+            if self.pace.usual.is_some_and(|usual| usual < out.timing.beat) { TASKS_PER_THREAD } else { 1 };
         for depth in 1..=deepest {
             for &(peer, threads) in &able {
-                while self.helpers[&peer].held.len() < depth * threads
+                while self.helpers[&peer].load() < depth * threads
                     && (depth == 1 || self.waiting.len() > all_threads)
                     && let Some(name) = self.next_for(peer, &mut slow, out)
+                    && let Some(helper) = self.roomiest(name, peer, &able, out)
                 {
-                    self.give(name, peer, &mut jobs.blocks, out);
+                    self.give(name, helper, &mut jobs.blocks, out);
                 }
             }
         }
-        self.offer(self.waiting.len() + slow.len(), jobs, overlay, out);
+        let tasks = self.waiting.len() + slow.len();
+        if tasks > 0 && self.offered.is_none_or(|last| out.is_due(last + out.timing.retry())) {
+            self.offered = Some(out.now());
+            out.timer(out.timing.retry());
+            let helps = |peer| self.helpers.get(&peer).is_some_and(|helper| helper.threads > 0);
+            offer(self.job, (tasks, self.began), helps, jobs, overlay, out);
+        }
+    }
+
+    /// The helper for a task that may want several threads, which is `first` unless another has more for it.
+    /// The first to answer an offer may be the smallest, so a new task waits a moment for all that it wants.
+    fn roomiest(
+        &self,
+        name: Name,
+        first: PeerId,
+        able: &[(PeerId, usize)],
+        out: &mut Outbox,
+    ) -> Option<PeerId> {
+        let (wanted, posted) = (self.open[&name].task.threads(), self.open[&name].posted);
+        let room = |peer: &PeerId| Reverse(self.helpers[peer].room_for(wanted));
+        let others = able.iter().map(|&(peer, _)| peer).take_while(|_| wanted > 1);
+        let others = others.filter(|&peer| self.suits(&name, peer, out));
+        let best = [first].into_iter().chain(others).min_by_key(room)?;
+        (self.helpers[&best].threads >= wanted || out.is_due(posted + out.timing.moment())).then_some(best)
     }
 
     /// Those that one peer has held for too long, once none is waiting.
     fn slow(&self, out: &mut Outbox) -> Vec<Name> {
-        let Some(usual) = self.usual.filter(|_| self.waiting.is_empty()) else { return Vec::new() };
-        let leases = self.helpers.values().flat_map(|helper| &helper.held);
-        let single = leases.filter(|(name, _)| self.open[name].holders.len() == 1);
-        let patience = (usual * SLOW_TASK_FACTOR).max(out.timing.moment());
-        single.filter(|(_, lease)| out.is_due(lease.given + patience)).map(|(&name, _)| name).collect()
+        if self.pace.usual.is_none() || !self.waiting.is_empty() {
+            return Vec::new();
+        }
+        let is_slow = |(name, lease): &(&Name, &Lease)| {
+            let Open { task, holders, .. } = &self.open[name];
+            let expected = self.pace.expected(task).filter(|_| holders.len() == 1);
+            let patience = expected.map(|it| it.saturating_mul(SLOW_TASK_FACTOR).max(out.timing.moment()));
+            patience.is_some_and(|patience| out.is_due(lease.given.saturating_add(patience)))
+        };
+        self.helpers.values().flat_map(|helper| &helper.held).filter(is_slow).map(|(&name, _)| name).collect()
     }
 
     fn next_for(&self, peer: PeerId, slow: &mut Vec<Name>, out: &Outbox) -> Option<Name> {
-        let suits = |name: &Name| self.open[name].holders != [peer] && self.is_worth_sending(name, peer, out);
+        let suits = |name: &Name| self.suits(name, peer, out);
         match self.waiting.values().next() {
             Some(first) => Some(*first).filter(suits),
             None => Some(slow.swap_remove(slow.iter().position(suits)?)),
         }
     }
 
+    fn suits(&self, name: &Name, peer: PeerId, out: &Outbox) -> bool {
+        self.open[name].holders != [peer] && self.is_worth_sending(name, peer, out)
+    }
+
     fn is_worth_sending(&self, name: &Name, peer: PeerId, out: &Outbox) -> bool {
         let Open { task, is_enclosed, posted, .. } = &self.open[name];
         let sizes = task.inputs().iter().map(|block| block.bytes().len());
         let enclosed: usize = sizes.clone().zip(is_enclosed).filter(|it| *it.1).map(|it| it.0).sum();
-        let time = self.usual.unwrap_or(out.since(self.began)).max(out.timing.moment());
+        let time = self.pace.expected(task).unwrap_or(out.since(self.began)).max(out.timing.moment());
         // A named block crosses once for the whole site, so it may take as long as the batch has.
         let is_there = |block: &&Block| {
             self.receivers.get(&block.name()).is_some_and(|all| all.iter().any(|it| it.site == peer.site))
@@ -320,50 +343,10 @@ impl Dispatch {
             Input::Named { id: id_of(block), source }
         };
         let inputs = task.inputs().iter().zip(is_enclosed).map(input).collect();
-        let give = Tasks::Give { boot: out.config().boot(), name, kind: task.kind().into(), inputs };
+        let threads = self.helpers[&peer].held[&name].threads as u32;
+        let give = Tasks::Give { boot: out.config().boot(), name, kind: task.kind().into(), inputs, threads };
         out.send(peer, Body::Tasks(self.job, give));
     }
-
-    /// The longer tasks wait, the more peers are asked. Other sites make up what this one lacks.
-    fn offer(&mut self, tasks: usize, jobs: &Jobs, overlay: &Overlay, out: &mut Outbox) {
-        if tasks == 0 || self.offered.is_some_and(|last| !out.is_due(last + out.timing.retry())) {
-            return;
-        }
-        self.offered = Some(out.now());
-        out.timer(out.timing.retry());
-        let waited = 1 + out.since(self.began).div_duration_f64(out.timing.beat) as usize;
-        let (wanted, planner) = (tasks.saturating_mul(OFFERS_PER_TASK * waited), out.me());
-        let helps = |peer| self.helpers.get(&peer).is_some_and(|helper| helper.threads > 0);
-        let lacking = wanted - offer_at_home(self.job, planner, wanted, helps, jobs, overlay, out);
-        let abroad = Vec::from_iter(out.config().sites_in_use().filter(|&site| site != planner.site));
-        for &site in abroad.iter().filter(|_| lacking > 0) {
-            // Either may be dead.
-            if let Some(gateway) = overlay.usable(site).iter().take(GATEWAYS).choose(&mut out.rng) {
-                let more = u32::try_from(lacking.div_ceil(abroad.len()) - 1).unwrap_or(u32::MAX);
-                out.send(*gateway, Body::Tasks(self.job, Tasks::Offer { planner, more }));
-            }
-        }
-    }
-}
-
-/// To so many peers of this site: the same ones each time, which have the blocks. Returns how many of them seem free.
-pub fn offer_at_home(
-    job: JobId,
-    planner: PeerId,
-    count: usize,
-    helps: impl Fn(PeerId) -> bool,
-    jobs: &Jobs,
-    overlay: &Overlay,
-    out: &mut Outbox,
-) -> usize {
-    let is_idle = idle_machines(jobs, overlay, out);
-    let is_free = |peer| helps(peer) || is_idle(peer);
-    let others = overlay.usable(out.me().site).iter().copied().filter(|&peer| count > 0 && peer != out.me());
-    let mut peers = Vec::from_iter(others);
-    peers.sort_by_cached_key(|&peer| (!is_free(peer), mix(job.short() ^ peer.rank())));
-    peers.truncate(count);
-    out.send_to_all(&peers, Body::Tasks(job, Tasks::Offer { planner, more: 0 }));
-    peers.into_iter().filter(|&peer| is_free(peer)).count()
 }
 
 /// The parent of `peer` in a binary tree of the block's receivers in its site, whose root fetches from the planner.

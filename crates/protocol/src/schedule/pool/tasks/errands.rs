@@ -27,6 +27,7 @@ struct Errand {
     boot: u32,
     name: Name,
     kind: String,
+    threads: usize,
     /// `Err` while it is being fetched.
     inputs: Vec<Result<Block, BlobId>>,
 }
@@ -65,7 +66,7 @@ impl Errands {
         blocks: &mut Blocks,
         out: &mut Outbox,
     ) {
-        let Tasks::Give { boot, name, kind, inputs } = give else { return };
+        let Tasks::Give { boot, name, kind, inputs, threads } = give else { return };
         let length = |input: &Input| match input {
             Input::Enclosed(bytes) => bytes.len() as u64,
             Input::Named { id, .. } => u64::from(id.length),
@@ -84,7 +85,8 @@ impl Errands {
             }
         };
         if self.queue.iter().all(|errand| errand.name != name) {
-            self.queue.push_back(Errand { boot, name, kind, inputs: inputs.into_iter().map(open).collect() });
+            let inputs = inputs.into_iter().map(open).collect();
+            self.queue.push_back(Errand { boot, name, kind, threads: threads as usize, inputs });
         }
     }
 
@@ -114,13 +116,13 @@ impl Errands {
 
     /// The first task, with its name and its planner's boot. One that another build would name otherwise goes back.
     pub fn take(&mut self, out: &Outbox) -> Option<(Task, Name, u32)> {
-        let Errand { boot, name, kind, inputs } = self.queue.pop_front()?;
+        let Errand { boot, name, kind, threads, inputs } = self.queue.pop_front()?;
         let task = Task::new(&kind, inputs.into_iter().flatten().collect()).reusable(name.is_reusable());
         if task.name() != name && !is_planted(Flaw::BlocksEndEarly) {
             self.give_up(name, out);
             return None;
         }
-        Some((task, name, boot))
+        Some((task.wanting(threads.min(out.threads())), name, boot))
     }
 
     /// Tells the planner whatever it does not know. `running` are the tasks that are on threads.

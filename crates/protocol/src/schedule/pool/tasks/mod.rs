@@ -5,6 +5,8 @@
 
 pub(super) mod dispatch;
 pub(super) mod errands;
+mod leases;
+pub(super) mod offers;
 
 use crate::{JobId, PeerId};
 use dispatch::Dispatch;
