@@ -37,6 +37,10 @@ pub struct Stats {
     pub ledger_bytes_max: u64,
     pub steal_requests: u64,
     pub bytes_sent_across_sites: u64,
+    /// Nor these: the processor time of the process, that of its protocol's thread, and the time with a write under way.
+    pub cpu_micros: u64,
+    pub protocol_micros: u64,
+    pub disk_micros: u64,
 }
 
 impl Stats {
@@ -67,6 +71,21 @@ pub enum Note {
     Rescued { subtrees: usize, boots: Vec<u32> },
     Ended { job: String },
     Trouble { message: String },
+    Submitted { job: String, name: String, bytes: u64, upload_micros: u64, check_micros: u64 },
+    Began { lap: u64, step: Step, job: String, cpu_micros: u64 },
+    Finished { lap: u64, cpu_micros: u64 },
+    Answered { job: String },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    Accept,
+    Store,
+    Load,
+    Presolve,
+    Task,
+    Search,
 }
 
 impl fmt::Display for Boot {

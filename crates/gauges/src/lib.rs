@@ -6,13 +6,14 @@
 mod boot;
 mod figures;
 mod links;
+pub mod phases;
 mod recovery;
 mod spread;
 mod timeline;
 mod usefulness;
 mod waits;
 
-pub use boot::{Boot, Note, Stats};
+pub use boot::{Boot, Note, Stats, Step};
 pub use figures::{Gauges, Run};
 pub use links::Links;
 pub use timeline::{Slot, Timeline};

@@ -15,12 +15,14 @@ mod network;
 mod process;
 mod report;
 mod run;
+mod time;
 mod up;
 mod usage;
 
 pub use bench::Bench;
 pub use report::Report;
 pub use run::{Record, Run};
+pub use time::Time;
 pub use up::Up;
 
 use std::io::Write;

@@ -11,8 +11,9 @@ use crate::looker::Looker;
 use crate::memory::mebibytes;
 use crate::network::Network;
 use crate::proofs::Desk;
+use crate::stopwatch::{Sampler, Stopwatch};
 use crate::store::{Operation, Queue};
-use crate::trace::{Mark, SAMPLE_EVERY, Trace};
+use crate::trace::{SAMPLE_EVERY, Step};
 use crate::workers::Workers;
 use api::Serial;
 use protocol::{
@@ -112,7 +113,8 @@ pub struct Host {
     pub desk: Arc<Desk>,
     pub library: Arc<Library>,
     pub background: Background,
-    pub trace: Option<Arc<Trace>>,
+    pub stopwatch: Stopwatch,
+    pub sampler: Sampler,
     pub events: mpsc::Sender<Event>,
     /// Carries the id of each job that ends, to wake the clients that wait for it.
     pub endings: broadcast::Sender<String>,
@@ -141,7 +143,7 @@ impl Host {
                 Some(event) = events.recv() => self.handle(event),
                 Some(question) = questions.recv() => self.answer(question),
                 () = &mut alarm => self.peer.tick(self.booted.elapsed()),
-                _ = samples.tick(), if self.trace.is_some() => self.sample(),
+                _ = samples.tick(), if self.stopwatch.0.is_some() => self.sample(),
             }
             self.touch.send_if_modified(|touch| touch.renew(self.peer.is_in_touch()));
             self.library.memory().allow_for_a_fleet(self.peer.is_one_thread_of_a_fleet());
@@ -175,6 +177,7 @@ impl Host {
                 *cursors = self.workers.threads.free_cursors();
                 *requests = requests.saturating_add(mebibytes(self.library.let_go()));
             }
+            Event::Written(id, _) => self.sampler.on_written(*id),
             Event::Leave => self.leaving_since = Some(Instant::now()),
             _ => {}
         }
@@ -232,9 +235,7 @@ impl Host {
     }
 
     fn sample(&self) {
-        if let Some(trace) = &self.trace {
-            trace.record(Mark::Stats(self.stats()));
-        }
+        self.stopwatch.mark(|| self.sampler.sample(self.stats()));
     }
 
     fn carry_out(&mut self) {
@@ -254,7 +255,10 @@ impl Host {
             Effect::Write(id, key, _) if key.job().is_some() && self.network.admission.is_being_judged() => {
                 return Some(Event::Written(id, Err("this peer has missed a machine's revocation".into())));
             }
-            Effect::Write(id, key, value) => return self.use_disk(key, Operation::Write(id, value)),
+            Effect::Write(id, key, value) => {
+                self.sampler.on_write(&self.stopwatch, id, key);
+                return self.use_disk(key, Operation::Write(id, value));
+            }
             Effect::Read(key) => return self.use_disk(key, Operation::Read),
             Effect::Look(expected) => {
                 let (looker, events) = (self.looker.clone(), self.events.clone());
@@ -311,16 +315,18 @@ impl Host {
         let (background, library, events) =
             (self.background.clone(), self.library.clone(), self.events.clone());
         let (load, worklog) = (Arc::new(load), self.worklog.clone());
+        let lap = self.stopwatch.begin(Step::Load, load.assignment().job);
         tokio::spawn(async move {
             let running = load.clone();
             let done =
                 background.run(move || worklog.during(running.assignment(), || running.run(&*library))).await;
+            drop(lap);
             let _ = events.send(Event::Loaded(done.unwrap_or_else(|failure| load.failed(failure)))).await;
         });
     }
 
     fn note(&self, note: Note) {
-        if let Some(trace) = &self.trace {
+        if let Some(trace) = &self.stopwatch.0 {
             trace.record(&note);
         }
         match note {

@@ -39,6 +39,7 @@ mod scribe;
 pub mod shortage;
 mod sickness;
 mod signals;
+mod stopwatch;
 pub mod store;
 mod trace;
 mod turns;

@@ -1,9 +1,10 @@
 //! Measures what the nodes of one search cost the thread that runs it.
 
+use crate::stopwatch::cpu_time;
 use crate::trace::{Mark, Trace};
 use crate::units::Units;
 use protocol::{Ending, JobId, Report, Task};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::ClockId;
 use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,5 +48,5 @@ impl Meter {
 }
 
 fn thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    cpu_time(ClockId::ThreadCPUTime)
 }

@@ -16,6 +16,7 @@ use crate::network::{Network, Topic};
 use crate::proofs::{Desk, Shelf};
 use crate::sickness::Sickness;
 use crate::signals::Signals;
+use crate::stopwatch::{Sampler, Stopwatch};
 use crate::store::{Queue, Store};
 use crate::trace::{Mark, Trace};
 use crate::workers::Workers;
@@ -136,6 +137,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
     network.limit_backlog(memory.share());
     let desk = Desk::new(me, shelf.clone(), network.clone(), options.threads);
     let touch = watch::Sender::new(Touch::default());
+    let trace = options.trace.as_deref().map(Trace::open).transpose()?.map(Arc::new);
     let state = http::State::new(http::Wiring {
         fleet: options.fleet.clone(),
         me,
@@ -146,6 +148,7 @@ pub fn run(mut options: Options) -> Result<Ending> {
         library: library.clone(),
         desk: desk.clone(),
         audit: options.audit.as_deref().map(Trace::open).transpose()?,
+        stopwatch: Stopwatch(trace.clone()),
         allow_synthetic: options.allow_synthetic,
         machines: Machines::open(&options.data),
         news: http::News::open(&options.data, options.stale_revocations),
@@ -176,7 +179,6 @@ pub fn run(mut options: Options) -> Result<Ending> {
     let config = config(&options, me, &store, sites, &memory, server.address()?.port());
     memory.watch(options.threads, events.clone()).context("cannot start threads")?;
     let booted = Moment::now();
-    let trace = options.trace.as_deref().map(Trace::open).transpose()?.map(Arc::new);
     let sickness = Sickness(options.fault_file.clone());
     let workers = Workers::spawn(
         config.most_workers(),
@@ -211,7 +213,8 @@ pub fn run(mut options: Options) -> Result<Ending> {
             desk,
             library,
             background: Background::for_loads(),
-            trace,
+            stopwatch: Stopwatch(trace),
+            sampler: Sampler::default(),
             events,
             endings,
             touch,

@@ -53,9 +53,57 @@ impl Write for Lines {
 #[derive(Serialize)]
 #[serde(tag = "note", rename_all = "snake_case")]
 pub enum Mark {
-    Boot { peer: PeerId, boot: u32, threads: usize },
-    Stats(Stats),
-    Searched { worker: usize, job: String, part: u32, nodes: u64, work: u64, cpu_micros: u64 },
+    Boot {
+        peer: PeerId,
+        boot: u32,
+        threads: usize,
+    },
+    Stats {
+        #[serde(flatten)]
+        stats: Stats,
+        cpu_micros: u64,
+        protocol_micros: u64,
+        disk_micros: u64,
+    },
+    Submitted {
+        job: String,
+        name: String,
+        bytes: usize,
+        upload_micros: u64,
+        check_micros: u64,
+    },
+    Began {
+        lap: u64,
+        step: Step,
+        job: String,
+        cpu_micros: u64,
+    },
+    Finished {
+        lap: u64,
+        cpu_micros: u64,
+    },
+    Answered {
+        job: String,
+    },
+    Searched {
+        worker: usize,
+        job: String,
+        part: u32,
+        nodes: u64,
+        work: u64,
+        cpu_micros: u64,
+    },
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    Accept,
+    Store,
+    Load,
+    Presolve,
+    Task,
+    Search,
 }
 
 #[derive(Serialize)]

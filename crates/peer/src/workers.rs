@@ -7,7 +7,8 @@ use crate::niceness::be_nice;
 use crate::proofs::Shelf;
 use crate::scribe::Scribe;
 use crate::sickness::Sickness;
-use crate::trace::Trace;
+use crate::stopwatch::Stopwatch;
+use crate::trace::{Step, Trace};
 use crate::units::Units;
 use local::{Orders, Threads};
 use protocol::{Event, Line, Order, ProofPiece, Report, Task, Time, Worker, WorkerId};
@@ -66,10 +67,19 @@ impl Workers {
         let (events, shelf, sickness) = (self.events.clone(), self.shelf.clone(), self.sickness.clone());
         let (scribe, units) = (self.scribe.clone(), self.units.clone());
         self.threads.start(id, task, move |number, worker: &mut Worker, task: Task, orders| {
+            let _lap = Stopwatch(trace.clone()).begin(step_of(&task), task.job);
             let meter = Meter::start(units, trace, number, &task);
             let line = ThreadLine { id, orders, events, booted, shelf, scribe, meter, sickness };
             worklog.during(task.assignment(), || worker.run(task, &line, || line.sickness.strike()));
         });
+    }
+}
+
+fn step_of(task: &Task) -> Step {
+    match task.searches() {
+        Some(_) => Step::Search,
+        None if task.assignment().is_presolve() => Step::Presolve,
+        None => Step::Task,
     }
 }
 

@@ -13,6 +13,7 @@ enum Command {
     Run(lab::Run),
     Record(lab::Record),
     Report(lab::Report),
+    Time(lab::Time),
 }
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
@@ -21,6 +22,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         Command::Run(run) => run.run(),
         Command::Record(record) => record.run().map(|()| true),
         Command::Report(report) => report.run(),
+        Command::Time(time) => time.run().map(|()| true),
     };
     Ok(if passed? { Exit::Done } else { Exit::CheckFailed })
 }

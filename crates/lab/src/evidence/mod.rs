@@ -6,6 +6,7 @@ mod faults;
 mod trace;
 
 pub use faults::describe;
+pub use trace::parse as parse_trace;
 
 use crate::network::{Measured, Traffic};
 use anyhow::{Context, Result, ensure};

@@ -48,7 +48,7 @@ fn parse_line(line: &[u8]) -> Option<Line> {
 }
 
 /// Skips lines that are torn, or of no use here.
-fn parse(peer: usize, trace: &[u8], epoch: f64, until: Seconds) -> Vec<Boot> {
+pub fn parse(peer: usize, trace: &[u8], epoch: f64, until: Seconds) -> Vec<Boot> {
     let mut boots: Vec<Boot> = Vec::new();
     for Line { t, note } in trace.split(|&byte| byte == b'\n').filter_map(parse_line) {
         let at = t as f64 / 1e6 - epoch;

@@ -7,6 +7,7 @@ use super::state::State;
 use crate::answer::{outline, status};
 use crate::host::Question;
 use crate::loader::{JobSettings, fall_back_on_start};
+use crate::trace::Mark;
 use crate::turns::Turn;
 use api::{Answer, Edges, ErrorKind};
 use axum::Json;
@@ -55,7 +56,11 @@ pub fn outlined(state: &State, view: &JobView, settings: &JobSettings) -> Answer
 }
 
 pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<Json<Answer>> {
-    Ok(Json(describe_in_turn(state, view, wanted).await?.0))
+    let (answer, _) = describe_in_turn(state, view, wanted).await?;
+    if answer.status.has_ended() {
+        state.stopwatch.mark(|| Mark::Answered { job: view.job.to_string() });
+    }
+    Ok(Json(answer))
 }
 
 /// An answer that needed the file comes with its turn, for a caller that holds it any longer.

@@ -214,6 +214,7 @@ mod tests {
             library,
             desk,
             audit: None,
+            stopwatch: Default::default(),
             allow_synthetic: false,
             machines: crate::machines::Machines::open(data.path()),
             news: crate::http::News::open(data.path(), Duration::ZERO),

@@ -12,6 +12,7 @@ use crate::machines::Machines;
 use crate::memory::Memory;
 use crate::network::Network;
 use crate::proofs::Desk;
+use crate::stopwatch::Stopwatch;
 use crate::trace::Trace;
 use crate::turns::Turn;
 use api::ErrorKind;
@@ -34,6 +35,7 @@ pub struct State {
     pub(super) uploads: uploads::Uploads,
     pub(super) unanswered: unanswered::Unanswered,
     pub(super) audit: Arc<audit::Audit>,
+    pub(super) stopwatch: Stopwatch,
     pub(super) requests: requests::Requests,
     pub(crate) network: Arc<Network>,
     pub(super) ticket_key: [u8; 32],
@@ -61,6 +63,7 @@ pub struct Wiring {
     pub library: Arc<Library>,
     pub desk: Arc<Desk>,
     pub audit: Option<Trace>,
+    pub stopwatch: Stopwatch,
     pub allow_synthetic: bool,
     pub news: News,
     pub machines: Machines,
@@ -78,6 +81,7 @@ impl State {
             library,
             desk,
             audit,
+            stopwatch,
             allow_synthetic,
             news,
             machines,
@@ -97,6 +101,7 @@ impl State {
             uploads: uploads::Uploads::default(),
             unanswered: unanswered::Unanswered::default(),
             audit: audit::Audit::new(audit),
+            stopwatch,
             network,
             questions,
             endings,

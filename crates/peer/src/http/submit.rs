@@ -15,6 +15,7 @@ use crate::host::Question;
 use crate::library::bytes_to_read;
 use crate::loader::{JobSettings, Loaded, gap_ppm};
 use crate::memory::{MIB, Room, mebibytes};
+use crate::trace::{Mark, Step};
 use crate::turns::Turn;
 use api::{
     Answer, Assurance, Edges, ErrorKind, MAX_FILE_BYTES, MAX_NAME_BYTES, ResumeParameters, SubmitParameters,
@@ -50,7 +51,7 @@ pub async fn submit(
     headers: HeaderMap,
     body: Body,
 ) -> Outcome<Json<Answer>> {
-    let options = options(&parameters)?;
+    let (began, options) = (Instant::now(), options(&parameters)?);
     let ticket = parameters.ticket.as_deref().map(|text| ticket::redeem(&state, text)).transpose()?;
     let is_packed = is_packed(&headers)?;
     let without = parameters.without.iter().flat_map(|names| names.split_terminator(',')).map(str::to_owned);
@@ -81,7 +82,9 @@ pub async fn submit(
             return acknowledge(&state, spec.ticket, spec.options, file, edges).await;
         }
     }
-    let (draft, _) = Draft::check(&state, options, settings, file).await?;
+    let uploaded = began.elapsed();
+    let (mut draft, _) = Draft::check(&state, options, settings, file).await?;
+    draft.upload = Some((began, uploaded));
     drop(turn);
     has_heard?;
     if let Some(ticket) = ticket {
@@ -148,6 +151,8 @@ pub struct Draft {
     settings: JobSettings,
     file: Bytes,
     blob: BlobId,
+    /// When it began, and how long it took.
+    upload: Option<(Instant, Duration)>,
 }
 
 impl Draft {
@@ -195,7 +200,7 @@ impl Draft {
             if options.name.is_empty() {
                 options.name = default_name(&loaded);
             }
-            Ok((Self { options, settings, blob: BlobId::of(&file), file }, loaded))
+            Ok((Self { options, settings, blob: BlobId::of(&file), file, upload: None }, loaded))
         };
         let outcome = state.offload(check).await;
         if matches!(&outcome, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable) {
@@ -223,6 +228,17 @@ impl Draft {
         entry: &Entry,
     ) -> Outcome<Json<Answer>> {
         self.settings.submitted = Some(dated.milliseconds);
+        let job = self.spec(dated.ticket.clone()).id();
+        if let Some((began, uploaded)) = self.upload {
+            state.stopwatch.mark(|| Mark::Submitted {
+                job: job.to_string(),
+                name: self.options.name.clone(),
+                bytes: self.file.len(),
+                upload_micros: uploaded.as_micros() as u64,
+                check_micros: began.elapsed().saturating_sub(uploaded).as_micros() as u64,
+            });
+        }
+        let _lap = state.stopwatch.begin(Step::Accept, job);
         let (options, file) = self.finish(&dated.ticket, entry).await?;
         acknowledge(state, dated.ticket, options, file, edges).await
     }

@@ -166,6 +166,7 @@ impl<'a> Watcher<'a> {
             ledger_bytes_max: read.ledger_bytes_max as u64,
             steal_requests: read.steal_requests,
             bytes_sent_across_sites: read.bytes_sent_across_sites,
+            ..Stats::default()
         };
         if is_news(&boot.last_stats(), &stats) {
             boot.stats.push((now, stats));
