@@ -619,3 +619,20 @@ Expected failures that became plain tests, with the same assertions, are left ou
 | The row `["c", "c", "s"]` in `answers/seal.rs` (4396176a) | Yes. It demanded the seal that took a cancel back | Inverted, with more rows. Two restored sites of three now need `recover` |
 | `copies_mislead_only_once_no_holder_is_left` (4396176a) | Yes. It required that two copies of three can mislead | Stricter. Its new line for three copies checks only that the scene is reached |
 | `what_is_no_status_takes_no_cable_away` (0538ca0a) | Yes. It required that planned cable under `tila` be imported | The same assertion under `vaihe`, and `doubts.rs` has the refusal |
+
+## Second readings of the tests that changed with areas, routes, rings and `import`'s questions
+
+These are the changes from 550fb3df to 0f3d04a4. A model that wrote none of them read each one.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The history checker's rule on cycles, for protected sites | Outdated: a ring is a cycle | **No.** That rule had also caught an edge that is listed twice, so one trench passed for two routes. The checker now counts each edge against the file, and its test failed before that |
+| `a_sheet_with_some_blanks_respelt_costs_the_same_or_is_refused`, whose floor fell from 100 to 50 | No | **No,** and for no reason: 140 of its 200 sheets are read. The floor is 100 again |
+| Four tests that a word such as `OLT` under `source` loses no exchange | No | **No.** They went with the lists of words. `OLT` beside blanks was refused, and now gives a plan with no exchange and a remark |
+| `the_solver_calls_nothing_of_the_checker`, with two exceptions | Outdated | For `steiner`, yes: it pins both uses. But no such test covers `rings`, which takes its whole integer program from the checker. A mistake in that program would pass both, so only an outside oracle such as `scripts/fuzz-rings.py` can find one |
+| `a_shared_block_enters_each_site_once`, with 32 chunks for 16 | Outdated: a chunk is half the size | Yes. Both counts are still exact |
+| About 100 fixtures of `maps` that gained `whole()` or `all_roads()` | Outdated: `import` now asks | Yes on the cost, which each still demands. They no longer show that such a file needs no flag, which is the change that was meant |
+| Eight tests of statuses in other languages, deleted | Outdated: any column of kinds is now asked about | Yes against free cable, by `questions.rs`. That an owner's name needs no question is tested only under `owner` |
+| The property in `unsaid.rs`, which now accepts a question | Outdated | Yes, if the question names the very column that was added |
+| Two tests of Python's missing weights | They demanded a guess and a warning | Stricter: they demand an error |
+| The page's messages, the simulator's `needs`, the spatial index and the size of a file | Outdated, or moved | Yes. One line of the page is matched in part, and another test has the whole of it |

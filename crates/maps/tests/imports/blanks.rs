@@ -192,5 +192,5 @@ fn a_sheet_with_some_blanks_respelt_costs_the_same_or_is_refused() {
             }
         }
     }
-    assert!(read > 50, "{read}");
+    assert!(read > 100, "{read}");
 }

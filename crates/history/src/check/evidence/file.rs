@@ -139,6 +139,8 @@ impl Graph {
             self.reachable(starts, (0..).zip(edges).filter(|own| Some(own.0) != place).map(|own| own.1))
         };
         for cut @ (from, to, _) in plan.iter().copied().map(undirected) {
+            let count = |edges: &[Edge]| edges.iter().filter(|&&edge| undirected(edge) == cut).count();
+            require!(count(plan) <= count(&self.listed), "it has {from}-{to} more often than the file");
             let lit = without(plan, cut);
             let dark = self.protected.iter().find(|site| served.contains(site) && !lit.contains(site));
             if let Some(site) = dark.filter(|_| !self.groups.contains(&from) && !self.groups.contains(&to)) {
@@ -231,6 +233,9 @@ mod tests {
             |count: usize| File::parse(file).unwrap().check_tree(&plan[..count], Cost::from(count as u64));
         assert_eq!(check(4), Ok(()));
         assert!(check(3).unwrap_err().contains("1-3 parts the protected 4"));
+        let one_trench_twice =
+            File::parse(file).unwrap().check_tree(&[plan[0], plan[1], plan[1]], Cost::from(3));
+        assert!(one_trench_twice.unwrap_err().contains("1-3 more often"));
     }
 
     #[test]
