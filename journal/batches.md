@@ -1,5 +1,7 @@
 # A quarter's 40 real files
 
+*[Slices](chain.md) have since replaced the rules by file size and the backups, and [one fair queue](fair-queue.md) orders the jobs.*
+
 **The problem.** Batches had been timed as paced trees, whose files are one line and whose presolve is instant. A real quarter is
 the opposite: 40 maps are 16 MB even when compressed, and presolve alone proves them. So `gridwise bench --together` was added, and
 notes in a scratch build showed when each file was submitted, loaded, presolved and acknowledged.

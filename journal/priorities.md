@@ -1,5 +1,7 @@
 # Sharing the fleet by priority
 
+*[One rule for threads](dividing-threads.md) and [one fair queue](fair-queue.md) have since replaced the rules for who moves. How a priority changes still holds.*
+
 **The problem.** Jobs should get the fleet's peers by their weights, with no scheduler, and an owner should be able to change a
 weight while the job runs. At first whichever job came first kept the fleet, and a priority was part of the spec, whose hash is the job's id.
 

@@ -1,5 +1,7 @@
 # Reach and revenue in an import
 
+*The transformations below are superseded: groups and prizes are now [roles in one graph](prizes.md).*
+
 **Problem.** A planner wants "any cable within 200 m serves this site", and "serve it only if it pays". These are the group and the
 prize-collecting Steiner problems. An import has to say them in a file.
 

@@ -1,5 +1,7 @@
 # What a line is, in every schema
 
+*Published schemas have since become [files of data, and any other layer is asked about](asking-once.md).*
+
 ## The problem
 
 0.3 read an `.osm.pbf` by its tags, and took every line of any other layer for a road. But most layers are OpenStreetMap in

@@ -1,5 +1,7 @@
 # Windows: a map's root, divided by place
 
+*The rounds of tiles that this page builds on have since become [tasks](tasks.md).*
+
 **Problem.** A map is all root, and a fleet's peers have one thread each. The fleet could [share rounds of tiles](tiles.md), but the solver had none. These are the
 shares of one thread's work on `roads-demanding`, roughly, from its trace. Nothing but the checker's reading of the file is small enough to leave serial.
 

@@ -24,6 +24,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [twenty-billion](twenty-billion.md) | One search for two hours on a small fleet, with faults, and what stayed flat |
 | [nine-hundred-cores](nine-hundred-cores.md) | Release 0.4 on 112 machines of eight cores, and on nine |
 | [release-0.4-beside-0.3](release-0.4-beside-0.3.md) | The two releases in turn, three times each |
+| [benchmarks-of-0.4](benchmarks-of-0.4.md) | The summary of those runs and the others of 0.4, with the misses |
 | [rivals](rivals.md) | SCIP-Jack and pcst_fast on cities and regions |
 | [quarter-of-maps](quarter-of-maps.md) | 39 of 40 real maps on 312 cores, and why the last four take minutes |
 | [full-scale](full-scale.md) | 900 peers on 111 machines, with power cuts and a partition; an earlier run, and two wrong gauges |
