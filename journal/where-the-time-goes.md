@@ -5,4 +5,93 @@
 1. What part of a quarter's time on 900 cores is the upload, the links, the placing of jobs, the slowest map and the acknowledgement?
 2. What does a country of two million premises or more wait for, and what breaks first?
 
-The fleet has the size that the targets name: 111 machines of eight cores in three sites, and one for the client.
+## Method
+
+111 virtual machines of eight EPYC cores and 32 GiB each ran one peer, in three sites of 37. Between two sites there were 60 ms and 50 Mbit/s each way, for the whole site. The client had a machine of its own in the first site,
+and ran `gridwise submit FILE... --wait`. Time 0 is that command's start. About every 10 s a random machine lost power, and its peer started again 3 s later. The three that the client knew were spared. Most victims were idle.
+
+The build had no link-time optimisation. Traffic passed through tunnels, which use the machines' own cores. One small solve took 0.37 to 1.07 s on the different machines, and 0.63 on the median one.
+Every tree passed `gridwise check`. The tables are from [`gridwise lab time`](../docs/internals/lab.md#where-the-time-goes).
+
+A **real quarter** is 20 invented maps of 6,000 towns on a fresh seed, and 20 requests on Aachen, Andorra and Lauf with each tariff changed by up to a quarter. The solver was tuned on those kinds and cities.
+
+## A quarter, at 2905a8a0
+
+**It took 15.7, 16.3 and 13.2 s on three seeds, and the limit is 3.9 s.**
+
+The limit is the links'. A job is acknowledged once a second site has its file. The 40 files pack to 47.4 MB, which leave the first site over two links of 50 Mbit/s in 3.8 s, and two round trips follow.
+All the computing, 520 to 710 core-seconds, would take the 888 cores 0.8 s beside that.
+
+Seconds from the command, in the slowest of the three runs. The last column has the other two.
+
+| Phase | One step: typical, slowest 1% | Jobs done: half, 90%, last | Machines done: half, 90%, last | The last, in the other runs |
+|---|---|---|---|---|
+| The client checks, packs and uploads | 0.17, 0.42 | 1.0, 1.1, 1.2 | | 2.4, 1.3 |
+| The first peer checks | 0.07, 0.64 | 1.1, 1.3, 1.5 | | 3.2, 1.7 |
+| The job is acknowledged | 1.6, 5.9 | 2.6, 5.6, **7.0** | | 10.2, 7.6 |
+| The file is on a disk | 0.01, 0.05 | 4.7, 7.4, 8.5 | 7.3, 8.1, 8.5 (111) | 11.6, 11.4 |
+| A file or a plan is parsed | 0.04, 0.61 | 4.4, 8.0, 16.4 | 5.6, 16.3, 16.4 (54) | 15.8, 13.3 |
+| The job waits for a solver | 0.24, 1.06 | 1.3, 1.6, 2.5 | | 4.2, 2.5 |
+| Presolve, with the root's LP | 1.7, **14.5** | 3.0, 7.1, **16.5** | 3.8, 15.2, 16.5 (36) | 15.8, 14.0 |
+| Its tasks, 1,381 of them | 0.07, 0.91 | 2.0, 5.4, 7.6 | 4.5, 6.1, 7.6 (38) | 8.9, 6.9 |
+| Search | No map needed any | | | |
+| The optimum is acknowledged | 0.11, 1.31 | 3.4, **7.0, 16.3** | | 15.6, 13.2 |
+| A read of a job meanwhile, by the command | 0.22, 0.50 | | | |
+
+| Live threads | Until 90% of the jobs, 7.0 s | In the other runs | Thread-seconds in the tail |
+|---|---|---|---|
+| Computing: the solver | 6.0% | 5.4, 5.4 | 138 |
+| Computing: reading files, and all else | 1.3% | 1.6, 1.3 | 26 |
+| Sending: the protocol's thread | 2.2% | 1.9, 2.1 | 41 |
+| On disk | 2.0% | 1.6, 2.1 | 14 |
+| Waiting for the file of its presolve | 0.8% | 0.9, 1.0 | 0 |
+| Waiting beside its machine's presolve | 7.3% | 6.5, 7.4 | 152 |
+| Waiting beside its machine's tasks | 1.9% | 1.8, 1.7 | 2 |
+| Waiting on a machine with no work | **78.5%** | 80.4, 79.0 | 7,829 |
+
+**Why the last were last: more work, on one machine.** The tail is 5.6 to 9.3 s. No death was in it.
+
+| Map | Its presolve, s, in the three runs | Cores that it used, of 8 | Tasks for others |
+|---|---|---|---|
+| `drops-demanding` | 11.6, 14.6, 11.3 | 4.1 to 4.4 | None |
+| `optional-demanding` | 9.5, 13.3, 8.2 | 3.6 to 4.2 | None |
+| `aachen-reach100` | 11.6, 10.4, under 7 | 3.5 to 3.9 | Two, of 0.03 s |
+
+Each is one cut LP, which keeps half of one machine busy while a hundred have nothing to do. A deputy began on most of them after 7 to 10 s, and never won.
+The last machines were not the slow ones: their small solve took 0.40 to 0.81 s.
+
+**Up to the 90% the links decide.** The first site sent 60 to 85 Mbit/s of the 100 that it has, and about a fifth more bytes than the files have. In the first run the peers had just started, and it sent only 45 to 70.
+Four or five maps that were solved by then waited 1 to 2 s for their files to cross.
+
+**The quarter of `scripts/bench` is much harder.** On seed 5814 it was acknowledged after 4.3 s, and half was proved after 3.3. But `city4-reach200` took 30 s, and `wayleaves`, `city2-reach200`, `city3-reach200` and `city4-reach100` were
+unproved at the limit of 45 s. Each was again one presolve on 3.3 to 4.4 cores.
+
+## A country, at 2905a8a0
+
+**Two million premises had no lower bound after 229 s, and eight million were refused.** The request is an invented country in which every premise is served, with one exchange for every few thousand.
+
+The limit for two million is about 6 s. Its 957 MB pack to 66.6, which take 5.3 s on two links. At the 2 ms a premise that an area takes alone, the 888 cores need 4.5 s beside that.
+
+| Phase | Seconds | Done at | |
+|---|---|---|---|
+| The client packs and uploads | 4.9 | 4.9 | |
+| The first peer checks | 12.5 | 17.4 | On 1.3 cores |
+| It parses the file again, to solve it | 9.9 | 27.3 | A parse of over an eighth of the memory is not kept |
+| The job is acknowledged | 20.3 | 37.8 | The links still carried the plans of the four stopped jobs above, so this is too high |
+| The file is on a disk: half, 90% and all machines | | 43.7, 57.8, 64.7 | |
+| A keeper or a gateway parses it: typical, and slowest | 13.4, 17.3 | | 25 times, in 4 to 5 GB each |
+| 19,174 tasks: typical, slowest 1%, and longest | 0.06, 2.8, 12.2 | Never | 7,031 s in all, on every machine |
+| A first tree is shown, and a better one | | 40, 54 | The next came at 230 |
+| A read of the job: typical, and slowest | **5.1, 8.2** | | |
+
+| Live threads, until the limit | |
+|---|---|
+| Computing: the solver, and all else | 3.7%, 0.8% |
+| Sending, and on disk | 0.3%, 0.1% |
+| Waiting beside a presolve, and beside too few tasks | 1.0%, 3.5% |
+| Waiting on a machine with no work | **90.6%** |
+
+**They wait for the planner.** Over any 10 s at most 84 tasks ran at once, on 888 threads. From 80 to 210 s it was 16 to 34, none of them outside the planner's site, while the planner used three to four cores and its protocol's thread a tenth of one.
+So the links and the messages were idle, and what is missing is tasks that are ready: the first round never ended. Two deputies repeated the planner's own work, in 7 and 8 GB.
+
+Eight million premises import in 108 s on eight cores, to 3.9 GB. After 22 s the fleet refuses them: reading the file takes 22.1 GB, and a peer with `--memory 28G` has 21.5 for jobs.
