@@ -1,11 +1,10 @@
 //! Where the work stands before a long round. Whoever goes on from it posts the same tasks, and so finds their outputs.
 
-use crate::bounding::Knowledge;
 use crate::codec::{damaged, decode, encode};
 use crate::division::Division;
 use crate::forest::Forest;
 use crate::map::{Map, NONE, Vertex};
-use crate::rehearsal::Phase;
+use crate::pace::{Knowledge, Pace};
 use crate::subtours::is_tight;
 use crate::watershed::Area;
 use proof::format::Subtour;
@@ -23,12 +22,11 @@ pub struct Bookmark {
     areas: Vec<Area>,
     subtours: Vec<Subtour>,
     pub known: Knowledge,
-    pub phase: Phase,
-    pub rounds: u32,
+    pub pace: Pace,
 }
 
 impl Bookmark {
-    pub fn write(division: &Division, known: &Knowledge, phase: Phase, rounds: u32) -> Vec<u8> {
+    pub fn write(division: &Division, known: &Knowledge, pace: Pace) -> Vec<u8> {
         let Division { map, forest, .. } = division;
         let place = |vertex: Vertex| {
             let found = map.neighbours(vertex).iter().position(|next| next.vertex == forest.parent(vertex));
@@ -38,9 +36,8 @@ impl Bookmark {
             parents: map.vertices().into_par_iter().map(place).collect(),
             areas: division.watershed.areas_of_exchanges().to_vec(),
             subtours: division.pool.priced(),
-            known: known.iter().map(|(name, own)| (*name, own.without_work())).collect(),
-            phase,
-            rounds,
+            known: known.without_work(),
+            pace,
         };
         [MARK, &encode(&own)].concat()
     }

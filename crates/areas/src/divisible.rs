@@ -2,9 +2,9 @@
 
 use crate::bookmark::Bookmark;
 use crate::plan::{Plan, Proved};
-use crate::planner::Planner;
+use crate::planner::{Limits, Planner};
 use crate::task::run_task;
-use crate::tuning::{LEAST_SITES, MOST_SHARE_OF_ONE_AREA, MOST_TOTAL_COST};
+use crate::tuning::{LEAST_SITES, LEAST_SITES_TO_CLUSTER, MOST_SHARE_OF_ONE_AREA, MOST_TOTAL_COST};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use search::tasks::Runner;
 use search::{Context, Cost, Failure, Presolver, Slice, Unrounded};
@@ -37,8 +37,9 @@ impl Divisible {
             && costs.fold(0, Cost::saturating_add) < MOST_TOTAL_COST
     }
 
-    fn most_share(&self) -> f64 {
-        if self.is_forced { 1.0 } else { MOST_SHARE_OF_ONE_AREA }
+    fn limits(&self) -> Limits {
+        let most_share = if self.is_forced { 1.0 } else { MOST_SHARE_OF_ONE_AREA };
+        Limits { most_share, may_cluster: self.whole.sites().groups.len() >= LEAST_SITES_TO_CLUSTER }
     }
 }
 
@@ -126,17 +127,17 @@ impl Presolver for Either {
                 ThreadPoolBuilder::new().num_threads(threads.max(1)).build().map_err(Failure::of_thread)?
             }
         };
-        let (whole, most_share) = (self.instance.whole.clone(), self.instance.most_share());
+        let (whole, limits) = (self.instance.whole.clone(), self.instance.limits());
         let planner = match std::mem::replace(&mut self.way, Way::Undecided) {
             Way::Divided(planner) => Some(planner),
-            Way::Marked(bookmark) => Some(Planner::resume(whole, *bookmark, &pool, most_share)?.into()),
+            Way::Marked(bookmark) => Some(Planner::resume(whole, *bookmark, &pool, limits)?.into()),
             _ => {
                 whole
                     .start()
                     .and_then(|start| start.solution.clone())
                     .into_iter()
                     .for_each(|it| context.offer(it));
-                Planner::begin(whole, context, &pool, most_share).map(Box::new)
+                Planner::begin(whole, context, &pool, limits).map(Box::new)
             }
         };
         if let Some(mut planner) = planner

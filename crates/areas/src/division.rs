@@ -2,6 +2,7 @@
 
 use crate::forest::{self, Change, Forest};
 use crate::map::{Map, NONE, Vertex};
+use crate::moves;
 use crate::pricing::{self, Pricing};
 use crate::subtours::{Move, MoveId, Pool, SubtourId, distinct, is_tight};
 use crate::tuning::{MARGIN_IN_EDGES, MOST_MOVES_THROUGH_A_VERTEX};
@@ -63,16 +64,34 @@ impl Division {
         self.stirred.par_extend(borders);
     }
 
-    /// Makes changes all over the map at once, and mends what they break. There must be no prices yet.
-    pub fn mend(&mut self, changes: impl Iterator<Item = Change>) {
-        let mut wishes = self.forest.parents().to_vec();
-        changes.for_each(|change| wishes[change.head as usize] = change.new);
-        if let Some(forest) = Forest::mended(&self.map, &wishes).filter(|it| it.cost() < self.forest.cost()) {
-            let is_seam = |&at: &Vertex| forest.is_laid(at) != (wishes[at as usize] != NONE);
-            self.stirred = self.map.vertices().filter(is_seam).collect();
-            self.watershed = Watershed::new(&self.map, &forest, self.watershed.areas_of_exchanges().to_vec());
-            self.forest = forest;
-        }
+    /// Takes all the parents that the areas wish for at once, and mends what they break, if that is a better plan.
+    pub fn adopt(&mut self, wishes: &[Vec<[Vertex; 2]>]) -> bool {
+        let mut parents = self.forest.parents().to_vec();
+        wishes.iter().flatten().for_each(|&[head, parent]| parents[head as usize] = parent);
+        let mended = Forest::mended(&self.map, parents.clone());
+        let Some(forest) = mended.filter(|it| it.cost() < self.forest.cost()) else { return false };
+        let is_seam = |&at: &Vertex| forest.is_laid(at) != (parents[at as usize] != NONE);
+        self.stirred = self.map.vertices().into_par_iter().filter(is_seam).collect();
+        self.watershed = Watershed::new(&self.map, &forest, self.watershed.areas_of_exchanges().to_vec());
+        self.forest = forest;
+        self.pool.all_moves().into_iter().for_each(|id| self.pool.drop_move(id));
+        self.retire(self.pool.all_subtours());
+        true
+    }
+
+    /// Takes them move by move.
+    pub fn grant(&mut self, wishes: &[Vec<[Vertex; 2]>]) {
+        let Self { forest, watershed, .. } = &*self;
+        let split = |wishes: &Vec<[Vertex; 2]>| {
+            let changes = wishes.iter().map(|&[head, new]| Change { head, old: forest.parent(head), new });
+            let moves = moves::split(forest, &Vec::from_iter(changes.filter(|it| it.old != it.new)));
+            // The borders may have moved since the area was cut out.
+            moves.into_iter().map(|own| {
+                let is_relaxed = own.iter().all(|it| watershed.area(it.head) == watershed.area(own[0].head));
+                (own, is_relaxed)
+            })
+        };
+        self.learn(wishes.par_iter().with_max_len(1).flat_map_iter(split).collect());
     }
 
     /// Takes moves that were all found for the present plan. Those that are real improve it, and the rest need prices.
@@ -91,7 +110,8 @@ impl Division {
         }
         real.sort_by_key(|&(cost, _)| cost);
         for (_, changes) in real {
-            self.stirred.extend(changes.iter().map(|change| change.head));
+            let heads = changes.iter().map(|change| change.head);
+            self.stirred.extend(heads.filter(|&head| self.watershed.is_on_border(&self.map, head)));
             if self.forest.improve(&self.map, &changes) {
                 self.follow(&changes);
             }
@@ -126,10 +146,13 @@ impl Division {
         let mut stale = self.pool.moves_at(needed);
         stale.retain(lifts);
         stale.extend(self.pool.moves_at(heads.clone().chain(moved.iter().copied())));
-        stale.into_iter().for_each(|id| self.pool.drop_move(id));
+        for id in distinct(stale.into_iter()) {
+            self.stirred.extend(self.pool.get(id).entries.iter().map(|entry| entry.head));
+            self.pool.drop_move(id);
+        }
         self.retire(self.pool.subtours_at(heads.chain(moved.iter().copied())));
         let is_on_border = |&vertex: &Vertex| self.watershed.is_on_border(&self.map, vertex);
-        self.stirred.extend(moved.into_iter().filter(is_on_border).chain(tails));
+        self.stirred.extend(moved.into_iter().chain(tails).filter(is_on_border));
     }
 
     /// Drops those of the subtours that are slack, or lie within one area.

@@ -4,6 +4,9 @@ use crate::map::{MUST, Map, NONE, Vertex};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use search::{Cost, Solution};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use steiner::graph::Edge;
 
 /// A vertex gets another parent. Either may be [`NONE`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,10 +33,28 @@ impl Forest {
         (is_rooted && cost < MUST && forest.top_down(map).len() == laid).then_some(Self { cost, ..forest })
     }
 
-    /// The `wishes` may hold cycles, and ways that end nowhere. It keeps all of them that it can, joins what is loose
-    /// by a minimum spanning forest, and prunes the branches that do not pay. `None` if the map has no plan.
-    pub fn mended(map: &Map, wishes: &[Vertex]) -> Option<Self> {
-        let mut parents = orient(map, &spanning_streets(map, wishes));
+    /// Mehlhorn's heuristic, for the sites' cheapest drops.
+    pub fn first(map: &Map) -> Option<Self> {
+        let wish = |site: Vertex| match (map.prize(site), map.is_group(site)) {
+            (0, _) => NONE,
+            (_, true) => {
+                map.neighbours(site).iter().min_by_key(|next| next.cost).map_or(NONE, |next| next.vertex)
+            }
+            (_, false) => site,
+        };
+        let mut wishes: Vec<_> = map.vertices().into_par_iter().map(wish).collect();
+        for &group in &map.instance.sites().groups {
+            let tap = wishes[group as usize];
+            wishes.get_mut(tap as usize).into_iter().for_each(|own| *own = tap);
+        }
+        Self::mended(map, wishes)
+    }
+
+    /// The `wishes` for each vertex's parent may hold cycles, and ways that end nowhere. It keeps all of them that it
+    /// can, joins what is loose by shortest paths, and prunes the branches that do not pay. `None` if the map has no plan.
+    pub fn mended(map: &Map, mut wishes: Vec<Vertex>) -> Option<Self> {
+        let distances = lead_to_nearest(map, &mut wishes);
+        let mut parents = orient(map, &spanning_streets(map, &wishes, &distances));
         let drop_of = |group: Vertex| {
             let drops = map.neighbours(group).iter().filter(|next| parents[next.vertex as usize] != NONE);
             let best = drops.min_by_key(|next| (next.vertex != wishes[group as usize], next.cost));
@@ -152,12 +173,42 @@ pub fn cost_of(map: &Map, changes: &[Change]) -> i64 {
     sum.clamp(i64::MIN.into(), i64::MAX.into()) as i64
 }
 
+/// Has each junction with no wish point towards the nearest that has one, and gives its distance from there.
+fn lead_to_nearest(map: &Map, wishes: &mut [Vertex]) -> Vec<Cost> {
+    let is_laid = |vertex: Vertex| wishes[vertex as usize] != NONE && !map.is_group(vertex);
+    let first_step = |vertex: Vertex| {
+        if wishes[vertex as usize] != NONE || map.is_group(vertex) {
+            let parent = wishes[vertex as usize];
+            return (0, if parent == NONE || is_laid(parent) { parent } else { vertex });
+        }
+        let laid = map.neighbours(vertex).iter().filter(|next| is_laid(next.vertex));
+        laid.map(|next| (next.cost + 1, next.vertex)).min().unwrap_or((Cost::MAX, NONE))
+    };
+    let (mut distances, firsts): (Vec<_>, Vec<_>) = map.vertices().into_par_iter().map(first_step).unzip();
+    wishes.copy_from_slice(&firsts);
+    let near = map.vertices().map(|vertex| (distances[vertex as usize], vertex));
+    let mut queue = BinaryHeap::from_iter(near.filter(|(it, _)| (1..Cost::MAX).contains(it)).map(Reverse));
+    while let Some(Reverse((distance, vertex))) = queue.pop() {
+        for next in map.neighbours(vertex) {
+            let (own, further) = (&mut distances[next.vertex as usize], distance + next.cost + 1);
+            if further < *own {
+                (*own, wishes[next.vertex as usize]) = (further, vertex);
+                queue.push(Reverse((further, next.vertex)));
+            }
+        }
+    }
+    distances
+}
+
 /// Kruskal's forest, with the exchanges as one vertex, and the edges that are wished for before all others.
-fn spanning_streets(map: &Map, wishes: &[Vertex]) -> Vec<[Vertex; 2]> {
+fn spanning_streets(map: &Map, wishes: &[Vertex], distances: &[Cost]) -> Vec<[Vertex; 2]> {
     let is_wished = |[a, b]: [Vertex; 2]| wishes[a as usize] == b || wishes[b as usize] == a;
+    let way = |edge: &Edge| {
+        edge.ends.iter().map(|&end| distances[end as usize]).fold(edge.cost, Cost::saturating_add)
+    };
     let streets =
         map.graph().edges().par_iter().filter(|edge| !edge.ends.iter().any(|&end| map.is_group(end)));
-    let mut streets: Vec<_> = streets.map(|edge| (!is_wished(edge.ends), edge.cost, edge.ends)).collect();
+    let mut streets: Vec<_> = streets.map(|edge| (!is_wished(edge.ends), way(edge), edge.ends)).collect();
     streets.par_sort_unstable();
     let mut leaders = Vec::from_iter(map.vertices());
     map.exchanges().iter().for_each(|&root| leaders[root as usize] = map.exchanges()[0]);

@@ -7,6 +7,7 @@
 
 mod bookmark;
 mod bounding;
+mod clustering;
 mod codec;
 mod columns;
 mod divisible;
@@ -15,6 +16,7 @@ mod forest;
 mod lp;
 mod map;
 mod moves;
+mod pace;
 mod plan;
 mod planner;
 mod pricing;

@@ -1,15 +1,20 @@
-//! Rounds of windows and rounds of areas, side by side, until the incumbent is optimal in every area.
+//! Rehearsals and rounds of areas in turn, until the incumbent is optimal in every area.
 
 use crate::bookmark::Bookmark;
-use crate::bounding::{self, Bounding, Knowledge, Means};
+use crate::bounding::{self, Bounding};
+use crate::clustering;
 use crate::codec::damaged;
 use crate::division::Division;
 use crate::forest::Forest;
-use crate::map::{Map, NONE};
+use crate::map::Map;
+use crate::pace::{Knowledge, Pace};
 use crate::plan::{self, Proved};
-use crate::rehearsal::{self, Phase, Rehearsal};
+use crate::rehearsal::{self, Rehearsal};
 use crate::round::{Outputs, Round};
-use crate::tuning::{LEAST_REHEARSAL, REHEARSAL_PER_ROUND, ROUNDS_BEFORE_MERGES};
+use crate::tuning::{
+    LEAST_OFFER_GAP, LEAST_REHEARSAL, OWN_GAPS_PER_LOSS, REHEARSAL_PER_SLICE, ROUNDS_BEFORE_MERGES,
+    WORK_PER_OFFER,
+};
 use rayon::ThreadPool;
 use search::{Context, Cost, Failure, Instance as _, Presolved, Slice, WORKER_STACK_BYTES};
 use std::sync::Arc;
@@ -20,22 +25,30 @@ pub struct Planner {
     instance: Arc<steiner::Instance>,
     division: Division,
     known: Knowledge,
-    rehearsal: Rehearsal,
-    windows: Option<Round<rehearsal::Note>>,
-    areas: Option<(Bounding, Round<bounding::Note>)>,
-    /// It has just given a bookmark, and the round that belongs to that comes next.
-    is_marked: bool,
-    /// Whether the last round of windows left most workers idle.
-    is_in_tail: bool,
-    /// A round of areas begins beside rehearsals that are in their tail from the first of these on, and beside any from the second.
-    areas_due: [Instant; 2],
+    pace: Pace,
+    stage: Stage,
     born: Instant,
-    /// Of areas, that have been posted.
-    rounds: u32,
     /// The cost of the last plan that it offered.
     offered: Cost,
+    /// Until then, rehearsals keep their gains to themselves.
+    offer_due: Instant,
+    limits: Limits,
+}
+
+#[derive(Clone, Copy)]
+pub struct Limits {
     /// The share of the sites above which one area makes dividing useless.
-    most_share: f64,
+    pub most_share: f64,
+    /// Whether exchanges may share an area from the start.
+    pub may_cluster: bool,
+}
+
+enum Stage {
+    /// No round of windows begins after this time, but for conflicts.
+    Rehearsing(Rehearsal, Instant, Option<Round<rehearsal::Note>>),
+    /// It has just given a bookmark, and the round that belongs to that comes next. It may keep the last one's areas.
+    Marked(Option<Bounding>),
+    Bounding(Bounding, Round<bounding::Note>),
 }
 
 /// `None` means that the map had better be solved whole.
@@ -44,55 +57,54 @@ pub type Step = Result<Option<Slice>, Failure>;
 const GO_ON: Step = Ok(Some(Slice::Paused));
 
 impl Planner {
-    /// From the best plan that is held, or else from a spanning forest.
+    /// From the best plan that is held, or else from a heuristic's. `None` if the map had better be solved whole.
     pub fn begin(
         instance: Arc<steiner::Instance>,
         context: &dyn Context,
         pool: &ThreadPool,
-        most_share: f64,
+        limits: Limits,
     ) -> Option<Self> {
         read_beside(&instance);
-        let held = context.best();
-        let division = pool.install(|| {
+        let (born, held) = (Instant::now(), context.best());
+        let (own, all) = (pool.current_num_threads(), threads(context, pool));
+        let (division, sites) = pool.install(|| {
             let map = Map::new(instance);
             let held = held.and_then(|best| Forest::of_solution(&map, &best));
-            let forest = held.or_else(|| Forest::mended(&map, &vec![NONE; map.vertices().len()]))?;
-            let areas = (0..map.exchanges().len() as u32).collect();
-            Some(Division::new(map, forest, areas, Vec::new()))
+            let forest = held.or_else(|| Forest::first(&map))?;
+            tracing::debug!(cost = forest.cost(), at = ?born.elapsed(), "first plan");
+            let apart = (0..map.exchanges().len() as u32).collect();
+            let mut division = Division::new(map, forest, apart, Vec::new());
+            let threads = limits.may_cluster.then_some([own, all]);
+            let (areas, sites) = clustering::areas(&division.map, &division.watershed, threads);
+            division.watershed.regroup(areas);
+            Some((division, sites))
         })?;
-        Some(Self {
-            is_marked: false,
-            ..Self::new(division, Knowledge::new(), (Phase::Tiles, 0), most_share)
-        })
+        let largest = sites.iter().copied().max()?;
+        tracing::debug!(areas = sites.len(), largest, at = ?born.elapsed(), "divided");
+        if largest as f64 > limits.most_share * sites.iter().sum::<usize>() as f64 {
+            return None;
+        }
+        let mut own = Self::new(division, Knowledge::default(), Pace::new(&sites, all), limits);
+        own.born = born;
+        pool.install(|| own.rehearse(true));
+        Some(own)
     }
 
     pub fn resume(
         instance: Arc<steiner::Instance>,
         bookmark: Bookmark,
         pool: &ThreadPool,
-        most_share: f64,
+        limits: Limits,
     ) -> Result<Self, Failure> {
         read_beside(&instance);
         let division = pool.install(|| bookmark.division(Map::new(instance)))?;
-        Ok(Self::new(division, bookmark.known, (bookmark.phase, bookmark.rounds), most_share))
+        Ok(Self::new(division, bookmark.known, bookmark.pace, limits))
     }
 
-    fn new(division: Division, known: Knowledge, (phase, rounds): (Phase, u32), most_share: f64) -> Self {
-        Self {
-            instance: division.map.instance.clone(),
-            division,
-            known,
-            rehearsal: Rehearsal::new(phase),
-            windows: None,
-            areas: None,
-            is_marked: true,
-            is_in_tail: false,
-            areas_due: [Instant::now(); 2],
-            born: Instant::now(),
-            rounds,
-            offered: Cost::MAX,
-            most_share,
-        }
+    fn new(division: Division, known: Knowledge, pace: Pace, limits: Limits) -> Self {
+        let (instance, stage) = (division.map.instance.clone(), Stage::Marked(None));
+        let born = Instant::now();
+        Self { instance, division, known, pace, stage, born, offered: Cost::MAX, offer_due: born, limits }
     }
 
     /// Those of the job, for costs that have been rounded already.
@@ -103,112 +115,125 @@ impl Planner {
     }
 
     pub fn step(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
-        if let Some(round) = &mut self.windows {
-            round.help(context)?;
-            if let Some(outputs) = round.outputs()? {
-                self.end_windows(outputs, context, pool);
+        match std::mem::replace(&mut self.stage, Stage::Marked(None)) {
+            Stage::Rehearsing(rehearsal, until, Some(mut round)) => {
+                round.help(context)?;
+                let outputs = round.outputs()?;
+                self.stage = Stage::Rehearsing(rehearsal, until, outputs.is_none().then_some(round));
+                if let Some(outputs) = outputs {
+                    let may_merge = self.pace.rounds >= ROUNDS_BEFORE_MERGES;
+                    pool.install(|| rehearsal::learn(&mut self.division, outputs, may_merge));
+                    tracing::debug!(cost = self.division.forest.cost(), at = ?self.born.elapsed(), "learnt");
+                }
+                GO_ON
             }
-            return GO_ON;
-        }
-        if let Some((_, round)) = &mut self.areas
-            && let Some(outputs) = round.outputs()?
-        {
-            return self.end_areas(outputs, context, pool);
-        }
-        if std::mem::take(&mut self.is_marked) {
-            if self.rehearsal.phase == Phase::Prices {
-                return self.post_areas(context, pool);
+            Stage::Rehearsing(rehearsal, until, None) => self.post_windows(rehearsal, until, context, pool),
+            Stage::Marked(kept) => self.post_areas(kept, context, pool),
+            Stage::Bounding(bounding, mut round) => {
+                round.help(context)?;
+                if let Some(outputs) = round.outputs()? {
+                    return self.end_areas(bounding, outputs, context, pool);
+                }
+                self.stage = Stage::Bounding(bounding, round);
+                GO_ON
             }
-            self.post_windows(context, pool);
-            return GO_ON;
         }
+    }
+
+    /// A plan that is new all over is first improved along its borders.
+    fn rehearse(&mut self, is_new: bool) {
+        let share = REHEARSAL_PER_SLICE[usize::from(self.pace.rounds > 0)];
+        let time = LEAST_REHEARSAL.max(self.pace.slice.mul_f64(share));
+        if is_new {
+            self.division.stir_borders();
+        }
+        self.stage = Stage::Rehearsing(Rehearsal::new(is_new), Instant::now() + time, None);
+    }
+
+    fn post_windows(
+        &mut self,
+        mut rehearsal: Rehearsal,
+        until: Instant,
+        context: &mut dyn Context,
+        pool: &ThreadPool,
+    ) -> Step {
         while pool.install(|| self.division.reprice()) {
             if context.wants_pause() || context.interrupted() {
+                self.stage = Stage::Rehearsing(rehearsal, until, None);
                 return GO_ON;
             }
         }
-        let is_bookmark_due = match self.rehearsal.phase {
-            Phase::Tiles => true,
-            Phase::Joints => false,
-            // A conflict that a bookmark left out would only come back, after a whole round.
-            Phase::Prices => {
-                let is_due = Instant::now() >= self.areas_due[usize::from(!self.is_in_tail)];
-                is_due && self.areas.is_none() && self.division.conflicts.is_empty()
-            }
-        };
-        if !is_bookmark_due && self.post_windows(context, pool) {
-            return GO_ON;
-        } else if let Some((_, round)) = &mut self.areas {
-            return round.help(context).and(GO_ON);
+        let (settings, is_late) = (self.settings(), Instant::now() >= until);
+        let tasks = pool.install(|| rehearsal.tasks(&mut self.division, settings, is_late));
+        if tasks.is_empty() {
+            return self.mark(None, context, pool);
         }
-        self.is_marked = true;
-        Ok(Some(Slice::Bookmark(
-            pool.install(|| Bookmark::write(&self.division, &self.known, self.rehearsal.phase, self.rounds)),
-        )))
-    }
-
-    /// Returns false if the rehearsals are over.
-    fn post_windows(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> bool {
-        let settings = self.settings();
-        let tasks = pool.install(|| self.rehearsal.tasks(&mut self.division, settings));
-        if tasks.is_empty() && self.rehearsal.phase == Phase::Prices {
-            return false;
-        }
-        self.windows = Some(Round::post("windows", tasks, context));
-        if matches!(self.rehearsal.phase, Phase::Tiles | Phase::Joints) {
+        self.stage = Stage::Rehearsing(rehearsal, until, Some(Round::post("windows", tasks, context)));
+        // The first rehearsals gain little on a plan that the areas are about to replace.
+        if self.offered == Cost::MAX || self.pace.rounds > 0 && Instant::now() >= self.offer_due {
             self.offer(context);
         }
-        true
+        GO_ON
     }
 
-    fn end_windows(&mut self, outputs: Outputs<rehearsal::Note>, context: &dyn Context, pool: &ThreadPool) {
-        self.windows = None;
-        let is_planning = self.rehearsal.phase != Phase::Prices;
-        self.is_in_tail = !is_planning && outputs.len() < pool.current_num_threads() + context.helpers();
-        pool.install(|| {
-            self.rehearsal.learn(&mut self.division, outputs, self.rounds >= ROUNDS_BEFORE_MERGES)
-        });
-        tracing::debug!(cost = self.division.forest.cost(), at = ?self.born.elapsed(), "learnt");
-        if is_planning {
-            self.areas_due[1] = Instant::now() + LEAST_REHEARSAL.max(self.born.elapsed() / 2);
-        }
+    fn mark(&mut self, kept: Option<Bounding>, context: &dyn Context, pool: &ThreadPool) -> Step {
+        self.pace.threads = threads(context, pool);
+        self.stage = Stage::Marked(kept);
+        Ok(Some(Slice::Bookmark(pool.install(|| Bookmark::write(&self.division, &self.known, self.pace)))))
     }
 
-    fn post_areas(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
-        // Another machine may have fewer threads, and they are not this job's to take.
-        let threads = if context.helpers() == 0 { pool.current_num_threads() } else { 1 };
-        let means = Means { settings: self.settings(), threads };
-        let (bounding, tasks) = pool.install(|| Bounding::new(&self.division, &mut self.known, means));
+    fn post_areas(&mut self, kept: Option<Bounding>, context: &mut dyn Context, pool: &ThreadPool) -> Step {
+        let settings = self.settings();
+        let bounding =
+            kept.unwrap_or_else(|| pool.install(|| Bounding::new(&self.division, &mut self.known, settings)));
+        let tasks = pool.install(|| bounding.tasks(&self.known, self.pace, settings));
         if tasks.is_empty() {
             return self.conclude(bounding).map(|plan| Some(Slice::Done(Presolved::Plan(plan))));
+        } else if bounding.largest_share > self.limits.most_share {
+            self.offer(context);
+            return Ok(None);
         }
-        self.rounds += 1;
-        let is_lopsided = bounding.largest_share > self.most_share;
-        self.areas = (!is_lopsided).then(|| (bounding, Round::post("areas", tasks, context)));
-        self.offer(context);
-        if is_lopsided { Ok(None) } else { GO_ON }
+        self.stage = Stage::Bounding(bounding, Round::post("areas", tasks, context));
+        tracing::debug!(at = ?self.born.elapsed(), "posted");
+        if self.pace.rounds > 0 {
+            self.offer(context);
+        }
+        GO_ON
     }
 
     fn end_areas(
         &mut self,
+        mut bounding: Bounding,
         outputs: Outputs<bounding::Note>,
         context: &mut dyn Context,
         pool: &ThreadPool,
     ) -> Step {
-        let Some((bounding, round)) = self.areas.take() else { return GO_ON };
         self.division.shelved.clear();
-        if !pool.install(|| Bounding::learn(&mut self.division, &mut self.known, outputs)) {
-            return Ok(None);
-        }
-        let receipts = bounding.receipts(&self.known);
-        let checked = pool.install(|| plan::checked_bound(&self.instance, &bounding.division, &receipts))?;
+        let Some(wishes) = pool.install(|| bounding.learn(&mut self.known, outputs)) else { return Ok(None) };
+        let (receipts, is_first) = (bounding.receipts(&self.known), self.pace.rounds == 0);
+        let (checked, is_new) = pool.join(
+            || plan::checked_bound(&self.instance, &bounding.division, &receipts),
+            || {
+                let is_new = is_first && self.division.adopt(&wishes);
+                if !is_new {
+                    self.division.grant(&wishes);
+                }
+                is_new
+            },
+        );
         let (cost, bound) = (self.division.forest.cost(), bounding.bound(&self.known));
-        context.raise_bound(checked.unwrap_or(bound + self.instance.offset()));
-        tracing::debug!(cost, bound, subtours = bounding.division.subtours.len(), at = ?self.born.elapsed(), "bounded");
+        context.raise_bound(checked?.unwrap_or(bound + self.instance.offset()));
+        // The rest of the gap is lost at the borders, and only other prices mend that.
+        let own_gaps = bounding.own_gaps(&self.known);
+        let loss = cost.saturating_sub(bound + own_gaps);
+        let subtours = bounding.division.subtours.len();
+        tracing::debug!(cost, bound, own_gaps, loss, subtours, at = ?self.born.elapsed(), "bounded");
+        self.pace.end_round(own_gaps > 0);
         self.offer(context);
-        let rest = LEAST_REHEARSAL.max(round.posted.elapsed());
-        (self.is_in_tail, self.areas_due) =
-            (false, REHEARSAL_PER_ROUND.map(|share| Instant::now() + rest.mul_f64(share)));
+        if !is_first && own_gaps > loss.saturating_mul(OWN_GAPS_PER_LOSS) {
+            return self.mark(Some(bounding), context, pool);
+        }
+        pool.install(|| self.rehearse(is_new));
         GO_ON
     }
 
@@ -216,8 +241,11 @@ impl Planner {
         if self.division.forest.cost() < self.offered {
             // This passes on the tasks that were just posted, so that others work while the plan is verified.
             context.interrupted();
+            let began = Instant::now();
             self.offered = self.division.forest.cost();
             self.division.forest.solution(&self.division.map).into_iter().for_each(|it| context.offer(it));
+            self.offer_due = Instant::now() + LEAST_OFFER_GAP.max(began.elapsed() * WORK_PER_OFFER);
+            tracing::debug!(at = ?self.born.elapsed(), "offered");
         }
     }
 
@@ -231,6 +259,11 @@ impl Planner {
         let receipts = bounding.receipts(&self.known);
         Ok(Proved { solution, receipts, records, division: bounding.division }.encode())
     }
+}
+
+/// Of all machines that would take its tasks.
+fn threads(context: &dyn Context, pool: &ThreadPool) -> usize {
+    pool.current_num_threads() + context.helpers()
 }
 
 /// The checker takes seconds to read a large file. If there is no thread for that, its first use reads it.

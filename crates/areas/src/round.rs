@@ -12,7 +12,7 @@ pub struct Round<Note> {
     batch: Batch,
     notes: Vec<Note>,
     kind: &'static str,
-    pub posted: Instant,
+    posted: Instant,
 }
 
 /// `None` in place of a solution means that the subproblem was refused.
@@ -20,7 +20,7 @@ pub type Outputs<Note> = Vec<(Note, Option<Solved>)>;
 
 impl<Note> Round<Note> {
     pub fn post(kind: &'static str, mut tasks: Vec<(Task, Note)>, context: &dyn Context) -> Self {
-        tasks.sort_by_key(|(task, _)| Reverse(task.inputs()[0].bytes().len()));
+        tasks.sort_by_key(|(task, _)| Reverse(task.guess()));
         let (tasks, notes) = tasks.into_iter().unzip();
         Self { batch: context.board().post(tasks), notes, kind, posted: Instant::now() }
     }
@@ -42,7 +42,7 @@ impl<Note> Round<Note> {
         let solved = || outputs.iter().filter_map(|(_, solved)| solved.as_ref());
         tracing::debug!(
             count = outputs.len(),
-            open = solved().filter(|it| !it.is_optimal).count(),
+            open = solved().filter(|it| it.bound < it.cost).count(),
             work = ?solved().map(|it| it.took).sum::<Duration>(),
             longest = ?solved().map(|it| it.took).max().unwrap_or_default(),
             took = ?self.posted.elapsed(),

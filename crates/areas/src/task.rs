@@ -4,7 +4,7 @@ use crate::codec::{decode, encode};
 use crate::forest::directed_from;
 use crate::map::Vertex;
 use crate::subproblem::{ROOT, Subproblem};
-use crate::tuning::{OVERTIME, OVERTIME_GAP, PATIENCE};
+use crate::tuning::{OVERTIME, PATIENCE};
 use local::{Checkpoint, Options, Run};
 use proof::AreaReceipt;
 use search::tasks::{Block, Output, Task};
@@ -24,10 +24,10 @@ pub struct Order {
     #[serde(with = "crate::columns::parents")]
     pub start: Vec<Vertex>,
     pub time_limit: Duration,
-    pub gap_ppm: Option<u32>,
-    pub threads: usize,
-    /// A window is solved only for its plan.
-    pub needs_bound: bool,
+    /// It goes into overtime while its gap is wider. A window is solved only for its plan, and has none.
+    pub wanted_gap_ppm: Option<u32>,
+    /// Whether a checkpoint is wanted, if it stays open.
+    pub may_go_on: bool,
     /// Where an earlier try stopped, if any did.
     pub checkpoint: Option<Checkpoint>,
 }
@@ -36,7 +36,7 @@ pub struct Order {
 pub struct Solved {
     /// The parents that differ from the start's, each after its place there.
     changed: Vec<(u32, Vertex)>,
-    pub is_optimal: bool,
+    pub cost: Cost,
     pub bound: Cost,
     pub receipt: Option<AreaReceipt>,
     #[serde(with = "serde_bytes")]
@@ -67,7 +67,7 @@ pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Ou
         return steiner::run_task(task, interrupted);
     };
     let (subproblem, order): (Subproblem, Order) = (decode(subproblem.bytes())?, decode(order.bytes())?);
-    let solved = solve(&subproblem, order, interrupted)?;
+    let solved = solve(&subproblem, order, task.threads(), interrupted)?;
     Ok((!interrupted()).then(|| encode(&solved).into()))
 }
 
@@ -75,6 +75,7 @@ pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Ou
 fn solve(
     subproblem: &Subproblem,
     order: Order,
+    threads: usize,
     interrupted: &dyn Fn() -> bool,
 ) -> Result<Option<Solved>, Failure> {
     let (began, file) = (Instant::now(), subproblem.file().into_bytes());
@@ -84,18 +85,17 @@ fn solve(
     let fragments = Fragments::default();
     let is_certified = order.settings.assurance == Assurance::Certify;
     let archive = is_certified.then(|| Archive::new(fragments.clone(), u64::MAX));
-    let options = Options { threads: order.threads, ..Options::default() };
-    let run = Run::new(instance.clone(), &options, order.gap_ppm, archive.clone(), order.checkpoint)?;
+    let options = Options { threads, ..Options::default() };
+    let run = Run::new(instance.clone(), &options, None, archive.clone(), order.checkpoint)?;
     let own = |cost: Cost| cost.saturating_sub(instance.offset());
     // One area with a poor bound would spoil the whole map's.
-    let lacks_bound = || {
-        let view = run.view();
-        view.best
-            .is_none_or(|best| (own(view.lower_bound) as f64) < own(best.cost) as f64 * (1.0 - OVERTIME_GAP))
+    let lacks_bound = |gap_ppm: u32| {
+        let (view, share) = (run.view(), 1.0 - f64::from(gap_ppm) / 1e6);
+        view.best.is_none_or(|best| (own(view.lower_bound) as f64) < own(best.cost) as f64 * share)
     };
     let has_time = || {
         began.elapsed() < order.time_limit
-            || order.needs_bound && began.elapsed() < order.time_limit * OVERTIME && lacks_bound()
+            || began.elapsed() < order.time_limit * OVERTIME && order.wanted_gap_ppm.is_some_and(lacks_bound)
     };
     run.finish(PATIENCE, || !interrupted() && has_time())?;
     if interrupted() {
@@ -103,8 +103,8 @@ fn solve(
     }
 
     let view = run.view();
-    let view_cost = view.best.as_ref().map(|best| best.cost);
-    let is_optimal = view_cost.is_some_and(|cost| cost <= view.lower_bound);
+    let cost = view.best.as_ref().map_or_else(|| subproblem.cost(&order.start), |best| own(best.cost));
+    let bound = own(view.lower_bound);
     let edges = view.best.and_then(|best| instance.edges_of(&best.bytes));
     let parents = edges.map_or_else(Vec::new, |edges| {
         let count = subproblem.vertices.len() + 1;
@@ -118,15 +118,15 @@ fn solve(
         certificate
             .extend(&fragments.0.lock().unwrap_or_else(PoisonError::into_inner)[archive.start() as usize..]);
     }
-    if order.needs_bound && !is_optimal {
-        let (sites, cost) = (subproblem.site_count(), view_cost.map(own));
-        tracing::debug!(sites, order.threads, cost, bound = own(view.lower_bound), took = ?began.elapsed(), "an area is open");
+    if order.wanted_gap_ppm.is_some() && bound < cost {
+        let sites = subproblem.site_count();
+        tracing::debug!(sites, threads, cost, gap = cost - bound, limit = ?order.time_limit, took = ?began.elapsed(), "an area is open");
     }
-    let goes_on = order.needs_bound && !is_optimal && !is_certified;
+    let goes_on = order.may_go_on && bound < cost && !is_certified;
     Ok(Some(Solved {
         changed: (0..).zip(parents).filter(|&(at, new)| order.start.get(at as usize) != Some(&new)).collect(),
-        is_optimal,
-        bound: own(view.lower_bound),
+        cost,
+        bound,
         receipt: reading.map(|area| AreaReceipt::issue(&file, &area, view.lower_bound)),
         certificate,
         checkpoint: goes_on.then(|| run.checkpoint()),

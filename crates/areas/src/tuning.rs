@@ -3,42 +3,47 @@
 use search::Cost;
 use std::time::Duration;
 
-/// Sites with drops. At a million premises on 32 cores, areas give a better plan and bound after two minutes, but their
-/// first bound comes a minute after the whole solve's. Lower this once it comes sooner (journal/areas.md).
-pub const LEAST_SITES: usize = 1_500_000;
+/// Sites with drops. A real region of 350,000 is proved in half the time whole, and a million come near far sooner divided.
+pub const LEAST_SITES: usize = 500_000;
 /// With an area that has more of the sites, the others hardly shorten the solve.
 pub const MOST_SHARE_OF_ONE_AREA: f64 = 0.5;
 /// Prices are found in floating point, which is exact below this.
 pub const MOST_TOTAL_COST: Cost = 1 << 52;
 
-/// A time limit that grows with the sites of a subproblem.
-pub struct Allowance(Duration, Duration);
+/// A smaller map is divided only by force, for a test, which wants all its borders.
+pub const LEAST_SITES_TO_CLUSTER: usize = 10_000;
+/// A border goes if it has so many thousandths of an edge for the root of the sites on its two sides.
+pub const LEAST_DENSITY: usize = 200;
+/// An area of several exchanges may have its share of the sites for so many threads, and always so many for each thread.
+pub const USEFUL_THREADS: usize = 4;
+pub const SITES_PER_THREAD: usize = 15_000;
+/// It takes about 6 kB a site.
+pub const MOST_SITES: usize = 250_000;
 
-impl Allowance {
-    pub fn for_sites(&self, sites: usize) -> Duration {
-        self.0 + self.1 * sites as u32
-    }
-}
-
-/// An area's first try. A hard one must not hold up the bound of all the others.
-pub const AREA_TIME: Allowance = Allowance(Duration::from_secs(2), Duration::from_micros(700));
-/// Each further try takes twice as long, up to this often.
-pub const MOST_DOUBLINGS: u32 = 16;
-/// An area may take so many times its limit while its gap is over `OVERTIME_GAP`.
+/// An area with more sites has a city's grid of streets, and each further site takes the second time.
+pub const EASY_SITES: usize = 8000;
+pub const TIME_PER_SITE: [Duration; 2] = [Duration::from_micros(300), Duration::from_micros(1200)];
+pub const LEAST_TIME: Duration = Duration::from_secs(2);
+/// An area may take so many times its limit to reach the gap that it had before, or at first this one.
 pub const OVERTIME: u32 = 4;
-pub const OVERTIME_GAP: f64 = 0.002;
+pub const FIRST_GAP_PPM: u32 = 2000;
 /// How long a solver that is out of time may take to stop.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-/// A round waits for its largest areas. They get threads by the squares of their sizes, so many times over.
-pub const THREADS_PER_DUE: usize = 2;
-pub const MOST_THREADS: usize = 8;
-/// A window that is not solved by then still gives its best moves.
-pub const WINDOW_TIME: Allowance = Allowance(Duration::from_millis(300), Duration::from_micros(300));
+/// A round waits for its largest areas. They get so many times the threads that their work would fill.
+pub const THREADS_PER_DUE: f64 = 1.5;
+/// Of the time of a round, while any area is open.
+pub const SLICE_GROWTH: f64 = 1.5;
+/// New prices make a hard area start again. So they wait while the areas' own gaps are so many times what the old ones lose.
+pub const OWN_GAPS_PER_LOSS: Cost = 3;
+/// A window that is not solved in the first time, and the second for each site, still gives its best moves.
+pub const WINDOW_TIME: (Duration, Duration) = (Duration::from_millis(300), Duration::from_micros(300));
 
-/// After a round of areas, rehearsals have the workers to themselves for so many times as long as it took, or as the
-/// least time. The first share holds once they leave most workers idle.
-pub const REHEARSAL_PER_ROUND: [f64; 2] = [0.5, 2.0];
-pub const LEAST_REHEARSAL: Duration = Duration::from_secs(5);
+/// Rehearsals get this share of a round's time before the first, and before any other.
+pub const REHEARSAL_PER_SLICE: [f64; 2] = [0.2, 0.5];
+pub const LEAST_REHEARSAL: Duration = Duration::from_secs(1);
+/// An offer is verified and sent to other machines. The next waits so many times as long as it took, and at least so long.
+pub const WORK_PER_OFFER: u32 = 8;
+pub const LEAST_OFFER_GAP: Duration = Duration::from_secs(2);
 /// Streets round the latest changes, round all changes, and round a border or a conflict in the true problem.
 pub const SPOT_HOPS: usize = 3;
 pub const STRIP_HOPS: usize = 9;
@@ -48,11 +53,6 @@ pub const IDLE_STREETS_PER_HOP: usize = 3;
 /// Places that lie apart share a window until it has so many vertices, and a round waits for none of more than so many.
 pub const WINDOW_VERTICES: [usize; 2] = [1500, 6000];
 pub const OVERLAP_HOPS: usize = 1;
-/// The first plan is improved in tiles of so many junctions, which overlap by so many streets.
-pub const TILE_JUNCTIONS: usize = 12_000;
-pub const TILE_HOPS: usize = 1;
-/// Where tiles meet, the plan is five times as far from the best.
-pub const TILE_GAP_PPM: u32 = 2000;
 
 /// Merging makes the hardest areas larger, and a conflict leaves little gap. So it waits for so many rounds of areas.
 pub const ROUNDS_BEFORE_MERGES: u32 = 2;

@@ -44,6 +44,10 @@ impl Watershed {
         &self.areas
     }
 
+    pub fn regroup(&mut self, areas: Vec<Area>) {
+        self.areas = areas;
+    }
+
     pub fn merge(&mut self, areas: [Area; 2]) {
         let (kept, gone) = (areas[0].min(areas[1]), areas[0].max(areas[1]));
         self.areas.iter_mut().filter(|area| **area == gone).for_each(|area| *area = kept);

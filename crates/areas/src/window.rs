@@ -30,20 +30,20 @@ pub struct Window {
 }
 
 impl Window {
-    /// From the plan that it was cut from, to the one with these parents.
-    pub fn changes(&self, parents: &[Vertex]) -> Vec<Change> {
-        let change = |(place, &parent): (usize, &Vertex)| {
+    /// Each vertex and its parent on the map, for these parents in the subproblem.
+    pub fn wishes<'a>(&'a self, parents: &'a [Vertex]) -> impl Iterator<Item = [Vertex; 2]> {
+        (0..self.vertices.len()).zip(parents).map(|(place, &parent)| {
             let new =
                 if parent == ROOT { self.feeders.get(place) } else { self.vertices.get(parent as usize - 1) };
-            Change { head: self.vertices[place], old: self.old[place], new: new.map_or(NONE, |&new| new) }
-        };
-        parents.iter().take(self.old.len()).enumerate().map(change).filter(|it| it.old != it.new).collect()
+            [self.vertices[place], new.map_or(NONE, |&new| new)]
+        })
     }
 
-    /// For a whole area: whether these are still its vertices and its plan.
-    pub fn is_still(&self, members: &[Vertex], forest: &Forest) -> bool {
-        members.iter().filter(|&&vertex| !forest.is_exchange(vertex)).eq(&self.vertices)
-            && self.vertices.iter().zip(&self.old).all(|(&vertex, &old)| forest.parent(vertex) == old)
+    /// From the plan that it was cut from, to the one with these parents.
+    pub fn changes(&self, parents: &[Vertex]) -> Vec<Change> {
+        let changes =
+            self.wishes(parents).zip(&self.old).map(|([head, new], &old)| Change { head, old, new });
+        changes.filter(|it| it.old != it.new).collect()
     }
 }
 
