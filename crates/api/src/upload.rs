@@ -1,5 +1,6 @@
 //! An instance file as it is sent, copied and stored: packed in columns, or else under zstd, as a client may send it,
-//! as an export holds it, and as releases before 0.4 stored it.
+//! as an export holds it, and as releases before 0.4 stored it. A file in [pieces] is packed already, and stays as it is.
+//! Any starting tree is packed, and follows it.
 
 use crate::{Error, ErrorKind};
 use bytes::Bytes;
@@ -17,6 +18,7 @@ const SMALL_FILE_BYTES: usize = 4 << 20;
 const LARGE_FILE_BYTES: usize = 256 << 20;
 /// 8 MiB, as for any zstd in HTTP (RFC 9659).
 const LARGEST_WINDOW_LOG: u32 = 23;
+const SHORTEST_LINE: u64 = "T 1\n".len() as u64;
 const SKIPPABLE_FRAME: [u8; 4] = [0x50, 0x2a, 0x4d, 0x18];
 
 #[derive(Clone)]
@@ -29,6 +31,10 @@ impl Upload {
     pub fn new(file: &[u8]) -> Result<Self, Error> {
         if file.len() > MAX_FILE_BYTES {
             return Err(Self::too_large());
+        }
+        if let Some((start, rest)) = around_pieces(file) {
+            let start = (!start.is_empty()).then(|| packing::pack(start)).transpose().map_err(refusal)?;
+            return Ok(Self([rest, &start.unwrap_or_default()].concat().into()));
         }
         let mut packed = packing::pack(file).map_err(refusal)?;
         packed.resize(packed.len().max(least_packed_bytes(file.len())), 0);
@@ -45,7 +51,7 @@ impl Upload {
     }
 
     pub fn is_zstd(packed: &[u8]) -> bool {
-        columns(packed).is_none()
+        columns(packed).is_none() && in_pieces(packed).is_none()
     }
 
     /// The same file, behind bytes that unpacking skips.
@@ -67,7 +73,11 @@ impl Upload {
 
     /// The file inside bytes that may be anything.
     pub fn unpack(packed: &[u8]) -> Result<Vec<u8>, Error> {
-        if let Some(columns) = columns(packed) {
+        if let Some((_, file, start)) = in_pieces(packed) {
+            Self::measure(packed)?;
+            let start = (!start.is_empty()).then(|| packing::unpack(start)).transpose().map_err(refusal)?;
+            return Ok([&start.unwrap_or_default(), file].concat());
+        } else if let Some(columns) = columns(packed) {
             return Self::measure(packed).and_then(|_| packing::unpack(columns).map_err(refusal));
         }
         let mut file = Vec::new();
@@ -76,6 +86,15 @@ impl Upload {
 
     /// The size of that file, which is never held.
     pub fn measure(packed: &[u8]) -> Result<Size, Error> {
+        if let Some((mut size, _, start)) = in_pieces(packed) {
+            if !start.is_empty() {
+                let Size { bytes, lines, .. } = packing::size(start).map_err(refusal)?;
+                (size.bytes, size.lines) =
+                    (size.bytes.saturating_add(bytes), size.lines.saturating_add(lines));
+            }
+            return check_size(usize::try_from(size.bytes).unwrap_or(usize::MAX), packed.len())
+                .map(|()| size);
+        }
         let Some(columns) = columns(packed) else {
             let mut census = Census::default();
             return read_zstd(packed, |piece| census.count(piece)).map(|()| census.size());
@@ -84,10 +103,32 @@ impl Upload {
         check_size(usize::try_from(size.bytes).unwrap_or(usize::MAX), packed.len()).map(|()| size)
     }
 
+    /// Of a file in pieces that was packed as if it were a text, whose lines say nothing of it.
+    pub fn measure_unpacked(file: &[u8]) -> Option<Size> {
+        in_pieces(around_pieces(file)?.1).map(|(size, ..)| size)
+    }
+
     /// Of a body that is a file or holds one, as far as can be told at once.
     pub fn apparent_bytes(body: &[u8]) -> u64 {
         packing::size(body).map_or(0, |size| size.bytes).max(body.len() as u64)
     }
+}
+
+/// Any starting tree, and the file, if that is in pieces and is as long as it says.
+fn around_pieces(file: &[u8]) -> Option<(&[u8], &[u8])> {
+    let has_start = file.starts_with(b"SECTION Start");
+    let (start, rest) = file.split_at(if has_start { memchr::memmem::find(file, pieces::MAGIC)? } else { 0 });
+    (pieces::File::open(rest).ok()?.bytes() == rest.len()).then_some((start, rest))
+}
+
+/// The size of the shortest text that would take as much memory to read, the file, and its packed starting tree.
+fn in_pieces(packed: &[u8]) -> Option<(Size, &[u8], &[u8])> {
+    let packed = Upload::split_preface(packed).map_or(packed, |(_, rest)| rest);
+    let own = pieces::File::open(packed).ok()?;
+    let (file, start) = packed.split_at(own.bytes().min(packed.len()));
+    let lines = own.manifest.total(|piece| piece.edges) + u64::from(own.manifest.facts.vertices);
+    let bytes = (file.len() as u64).max(SHORTEST_LINE * lines);
+    Some((Size { bytes, lines, prizes: own.manifest.total(|piece| piece.prizes) }, file, start))
 }
 
 fn columns(packed: &[u8]) -> Option<&[u8]> {

@@ -31,6 +31,7 @@ pub mod variant;
 pub use budget::Budget;
 pub use error::ImportError;
 pub use import::{Import, Imported, Refusal, Unwritten};
+pub use model::form::Form;
 pub use model::legend::is_of_roads;
 pub use model::limit::TooFar;
 pub use model::notes::{brief_notes, may_lack_notes, notes};

@@ -97,6 +97,10 @@ impl Library {
         if let Some(loaded) = self.find(key) {
             return Ok((loaded, look(&text)));
         }
+        let to_parse =
+            |size: packing::Size| steiner::Instance::bytes_to_parse(size.bytes, size.lines, size.prizes);
+        let more = Upload::measure_unpacked(&text).map(to_parse).filter(|&all| all > bytes);
+        let _more = more.map(|all| self.room(all - bytes)).transpose()?;
         let copy = packed.to_vec();
         let again = Box::new(move || Upload::unpack(&copy).map_err(|error| Failure(error.message)));
         let loaded = Loaded::parse_without_copy(&text, key.1, Some(again))

@@ -1,12 +1,12 @@
 //! What a plan costs in the file's own numbers, with every digit and with no limit on its size.
 
-use crate::instance::{Counted, Kept, Listing, MAX_PLACES, Number, number};
+use crate::listing::{Counted, Kept, Listing, Number};
 use crate::network::Network;
 use crate::rejection::{ensure, rejection};
 use crate::sites::Sites;
 use crate::tolls::{self, Tolls};
 use crate::trenches::Trenches;
-use crate::{Checked, Vertex};
+use crate::{Checked, Vertex, pieces, text};
 use bigdecimal::{BigDecimal, RoundingMode};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,14 +31,7 @@ pub(crate) struct Prices {
 }
 
 pub(crate) fn amount(text: &str) -> Checked<BigDecimal> {
-    number(&text.to_ascii_lowercase()).and_then(|number| exactly(&number))
-}
-
-fn exactly(&(digits, power): &Number) -> Checked<BigDecimal> {
-    // A sum may be longer than any one cost.
-    ensure!(power.abs().max(digits.len() as i64) <= 3 * MAX_PLACES, "a cost has too many digits");
-    let digits = format!("0{}", digits.replace('.', "")).parse();
-    Ok(BigDecimal::new(digits.map_err(|_| rejection!("a cost is malformed"))?, -power))
+    text::number(&text.to_ascii_lowercase())?.exactly()
 }
 
 pub(crate) fn shown(amount: &BigDecimal) -> String {
@@ -57,9 +50,19 @@ fn in_order([a, b]: Pair) -> Pair {
 impl Prices {
     /// It knows only the edges between these pairs.
     pub fn read(file: &[u8], pairs: impl Iterator<Item = Pair>) -> Checked<Self> {
+        if let Some((_, listing)) = pieces::read(file)? {
+            return Self::of(listing, "", pairs);
+        }
         let text = String::from_utf8_lossy(file);
-        let lower_case = text.to_ascii_lowercase();
-        let listing = Listing::of(&lower_case)?;
+        Self::of(text::read(&text.to_ascii_lowercase())?, &text, pairs)
+    }
+
+    /// Only a `text` can have tolls.
+    fn of<N: Number>(listing: Listing<N>, text: &str, pairs: impl Iterator<Item = Pair>) -> Checked<Self> {
+        let exactly = |number: &N| {
+            let (digits, places) = number.exactly()?.into_bigint_and_scale();
+            Checked::Ok(BigDecimal::new(digits, places + listing.scale))
+        };
         let mut costs = BTreeMap::from_iter(pairs.map(|pair| (in_order(pair), Vec::new())));
         let mut lengths = BTreeMap::<_, Vec<_>>::new();
         for (edge, (ends, cost)) in (0..).zip(&listing.edges).filter(|(_, ([a, b], _))| a != b) {
@@ -76,7 +79,7 @@ impl Prices {
         let prizes = prizes.collect::<Checked<_>>()?;
         let Counted { sites, routes, rings, kept, .. } = listing.finish(Some(0))?;
         Ok(Self {
-            tolls: tolls::read(&text, &sites, &kept),
+            tolls: tolls::read(text, &sites, &kept),
             sites,
             kept,
             costs,

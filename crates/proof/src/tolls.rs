@@ -1,6 +1,6 @@
 //! The checker's own reading of the tolls that release 0.2 put into its files. `docs/reference/format.md` has the rules.
 
-use crate::instance::Kept;
+use crate::listing::Kept;
 use crate::sites::Sites;
 use crate::{Cost, MAX_COST, Vertex};
 use std::collections::{BTreeMap, BTreeSet};

@@ -32,7 +32,7 @@ pub struct Instance {
     tolls: Tolls,
     notes: Vec<String>,
     cut: Option<ParseError>,
-    coordinates: Vec<(Vertex, [f64; 2])>,
+    coordinates: OnceLock<Vec<(Vertex, [f64; 2])>>,
     is_new_kind: bool,
     settings: Settings,
     start: Option<Start>,
@@ -69,7 +69,7 @@ impl Instance {
     /// With more, a tree's own cost may not fit in an [`Unrounded`]: 2^61 times 10^58 is just under 2^256.
     pub const MOST_DROPPED_DECIMALS: u32 = 58;
 
-    /// Reads a SteinLib `.stp` or PACE `.gr` file, which may come after a [starting tree](format::start).
+    /// Reads a SteinLib `.stp` file, a PACE `.gr` file or one in pieces, which may come after a [starting tree](format::start).
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
         Self::parse_without_copy(bytes, settings, None)
     }
@@ -117,20 +117,27 @@ impl Instance {
             text.drain(..skipped);
             text
         };
+        let (hash, problem) =
+            match pieces::is_in_pieces(bytes).then(|| pieces::File::open(bytes)).transpose()? {
+                Some(file) => (file.hash.into(), &bytes[..file.graph_bytes()]),
+                None => (blake3::hash(bytes), bytes),
+            };
         let file = (settings.assurance != Assurance::Plain).then(|| match again {
-            Some(again) => Reading::of(Box::new(move || again().map(without_start)), bytes.len(), rounded_to),
-            None => Reading::new(bytes, rounded_to),
+            Some(again) => {
+                Reading::of(Box::new(move || again().map(without_start)), problem.len(), rounded_to)
+            }
+            None => Reading::new(problem, rounded_to),
         });
         let file = file.map(|file| file.lacking_penalties(model.lacks_penalties).into());
-        let tolls = sites
-            .are_plain()
+        let may_have_tolls = sites.are_plain() && !pieces::is_in_pieces(bytes);
+        let tolls = may_have_tolls
             .then(|| Tolls::read(bytes, settings.accepted_tolls, &graph, &numbering, costs.scale));
         let tolls = tolls.unwrap_or_default();
-        notes.extend(tolls.note(bytes));
+        notes.extend(tolls.note(if pieces::is_in_pieces(bytes) { &[] } else { bytes }));
         let instance = Self {
             shelf: OnceLock::new(),
             name,
-            hash: blake3::hash(bytes).to_hex()[..32].to_owned(),
+            hash: hash.to_hex()[..32].to_owned(),
             graph,
             sites,
             routes,
@@ -202,7 +209,11 @@ impl Instance {
 
     /// What parsing this text surely takes, with the text: each edge as it is stated, and in the graph.
     pub fn least_bytes_to_parse(text: &[u8]) -> u64 {
-        text.len() as u64 + 88 * memchr::memmem::find_iter(text, b"\nE ").count() as u64
+        text.len() as u64
+            + match pieces::File::open(format::start::split(text).1) {
+                Ok(file) => 64 * file.manifest.total(|piece| piece.edges),
+                Err(_) => 88 * memchr::memmem::find_iter(text, b"\nE ").count() as u64,
+            }
     }
 
     /// The memory that a presolve takes even if it is stopped at once, this instance included.
@@ -266,15 +277,26 @@ impl Instance {
         edges.iter().map(|(.., cost)| cost).chain(prizes).sum()
     }
 
+    /// A file in pieces has no coordinates until this is called, since no solve needs them. `file` is what this was parsed from.
+    pub fn read_coordinates(&self, file: &[u8]) -> Result<(), ParseError> {
+        if self.coordinates.get().is_none() {
+            _ = self
+                .coordinates
+                .set(format::in_pieces::coordinates(&pieces::File::open(format::start::split(file).1)?)?);
+        }
+        Ok(())
+    }
+
     /// The first two coordinates of a vertex, which is in the file's own numbers.
     pub fn coordinates(&self, vertex: u32) -> Option<[f64; 2]> {
+        let coordinates = self.coordinates.get()?;
         // Most files place every vertex.
-        let in_place = self.coordinates.get(vertex.checked_sub(1)? as usize);
+        let in_place = coordinates.get(vertex.checked_sub(1)? as usize);
         if let Some(&(_, place)) = in_place.filter(|(known, _)| known + 1 == vertex) {
             return Some(place);
         }
-        let found = self.coordinates.binary_search_by_key(&vertex, |&(known, _)| known + 1);
-        found.ok().map(|index| self.coordinates[index].1)
+        let found = coordinates.binary_search_by_key(&vertex, |&(known, _)| known + 1);
+        found.ok().map(|index| coordinates[index].1)
     }
 
     /// A solution's edges in the file's order, or `None` if the bytes are not a solution.

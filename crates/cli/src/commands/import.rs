@@ -19,6 +19,11 @@ pub struct Args {
     #[arg(short, long, value_name = "FILE", value_parser = formats::named(formats::INSTANCE))]
     output: PathBuf,
 
+    /// `stp` is SteinLib's text. `pieces` is binary, an eighth of the size and far quicker to read [default: pieces from a
+    /// million edges, which is about 200,000 premises]
+    #[arg(long, value_name = "stp|pieces")]
+    format: Option<maps::Form>,
+
     /// Cable that is already there, and free to use: a layer of lines, or an earlier plan. Between towns, also columns from,to.
     /// It may be given several times
     #[arg(long, value_name = "FILE")]
@@ -187,7 +192,7 @@ pub fn run(args: Args) -> Result<Exit> {
         }
     })?;
     let mut bytes = 0;
-    output::write(output, |out| imported.file.write(out).map(|own| bytes = own))?;
+    output::write(output, |out| imported.file.write(args.format, out).map(|own| bytes = own))?;
     eprintln!("{}: {}", output.display(), imported.remarks.join("\n"));
     if let Some(layer) = &imported.report {
         let head = Fields::default().with("name", layer.name);

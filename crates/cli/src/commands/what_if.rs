@@ -122,8 +122,12 @@ pub fn run(args: Args) -> Result<Exit> {
         variant = args.change.apply(&input, output, atlas.laid_edges(&old))?;
     }
     let (status, mut plan) = (old.status, plan.map(|(_, plan)| plan));
-    plan.iter().zip(&old.edges).try_for_each(|(plan, edges)| variant.start_from(plan, edges))?;
-    output::write(output, |out| out.write_all(variant.imported.file.as_bytes()))?;
+    let front = plan.as_ref().zip(old.edges.as_ref()).map(|(plan, edges)| variant.start(plan, edges));
+    let front = front.transpose()?.unwrap_or_default();
+    output::write(output, |out| {
+        [&front, &variant.imported.file].iter().try_for_each(|own| out.write_all(own))
+    })?;
+    drop(front);
     let Some(plan) = plan.take_if(|_| solves) else {
         maps::drop_aside((input, old, plan));
         old_saves.into_iter().for_each(Spent::discard);
@@ -180,7 +184,7 @@ fn old_answer(
 }
 
 impl ChangeFlags {
-    fn apply(&self, input: &Input, output: &Path, laid: Vec<usize>) -> Result<Variant> {
+    fn apply(&self, input: &Input, output: &Path, laid: Vec<usize>) -> Result<Variant<Vec<u8>>> {
         let Some(instance) = input.loaded.file() else { bail!("a synthetic tree has no routes") };
         let [force, ban, tariff, site] = [&self.force, &self.ban, &self.tariff, &self.site].map(Vec::clone);
         let change = Change {
@@ -196,7 +200,7 @@ impl ChangeFlags {
             laid,
         };
         let name = output.file_stem().unwrap_or_default().to_string_lossy();
-        Ok(change.apply(&input.bytes, instance, [&input.name, &name], &Budget::unlimited())?)
+        Ok(change.apply_in_its_form(&input.bytes, instance, [&input.name, &name], &Budget::unlimited())?)
     }
 }
 

@@ -17,6 +17,7 @@ use crate::amounts::decimal;
 use crate::error::quote;
 use crate::hashing::HashMap;
 use crate::model::draft::Draft;
+use crate::model::form::Form;
 use crate::model::legend::Entry;
 use crate::plan::{Atlas, Joint, Skeleton};
 use crate::variant::{Change, pricing, strip};
@@ -198,7 +199,7 @@ impl<'a> Curve<'a> {
             let (mut draft, _) =
                 change.apply_to(self.draft.clone(), self.file, &self.instance, self.name, budget)?;
             strip(&mut draft);
-            Ok(draft.file(self.name).into())
+            Ok(draft.bytes(self.name, Some(Form::of(self.file))))
         })
     }
 

@@ -1,6 +1,7 @@
 //! What an import is given, from the command line or the page, and what it gives back.
 
 use crate::model::draft::Draft;
+use crate::model::form::Form;
 use crate::model::limit::{Limit, TooFar};
 use crate::parallel::drop_aside;
 use crate::read::gis::write::Layer;
@@ -84,19 +85,26 @@ pub struct Unwritten {
 }
 
 impl Unwritten {
-    /// Returns how many bytes it has.
-    pub fn write(self, out: &mut dyn io::Write) -> io::Result<usize> {
-        let bytes = self.draft.write(&self.name, out);
+    /// Returns how many bytes it has. With no `form` that goes by its size.
+    pub fn write(self, form: Option<Form>, out: &mut dyn io::Write) -> io::Result<usize> {
+        let bytes = self.draft.write(&self.name, form, out);
         drop_aside(self.draft);
         bytes
     }
 }
 
 impl Imported<Unwritten> {
-    pub(super) fn in_memory(self) -> Imported {
-        let Self { file: Unwritten { draft, name }, remarks, warnings, obstacle, report } = self;
-        let file = draft.file(&name);
+    pub(super) fn in_memory(mut self) -> Imported {
+        let draft = std::mem::take(&mut self.file.draft);
+        let file = draft.file(&self.file.name);
         drop_aside(draft);
+        self.with_file(file)
+    }
+}
+
+impl<F> Imported<F> {
+    pub(crate) fn with_file<G>(self, file: G) -> Imported<G> {
+        let Self { remarks, warnings, obstacle, report, .. } = self;
         Imported { file, remarks, warnings, obstacle, report }
     }
 }

@@ -52,6 +52,7 @@ impl Draft {
     /// `instance` is what `file` was parsed to.
     pub fn of(file: &[u8], instance: &Instance, budget: &Budget) -> Result<Self, ImportError> {
         order::ensure_legend_fits(file, instance)?;
+        instance.read_coordinates(file).map_err(|error| ImportError(error.to_string()))?;
         let (graph, sites) = (instance.graph(), instance.sites());
         let own = |vertex| instance.number_of(vertex) as usize - 1;
         let edge = |(edge, number): (&steiner::graph::Edge, _)| Edge {

@@ -1,6 +1,8 @@
-//! A draft as a SteinLib file.
+//! A draft as a file.
 
 use super::draft::{Cost, Draft, Edge};
+use super::form::{Form, LEAST_EDGES_IN_PIECES};
+use super::in_pieces::InPieces;
 use super::legend::Entry;
 use super::limit::Routes;
 use super::{order, stamp};
@@ -15,13 +17,26 @@ const LINE_BYTES: usize = 40;
 
 impl Draft {
     pub fn file(&self, name: &str) -> String {
-        let mut file = Vec::new();
-        self.write(name, &mut file).expect("memory takes any bytes");
-        String::from_utf8(file).expect("only text was written")
+        String::from_utf8(self.bytes(name, Some(Form::Stp))).expect("only text was written")
     }
 
-    /// Returns how many bytes it has.
-    pub fn write(&self, name: &str, out: &mut dyn io::Write) -> io::Result<usize> {
+    pub fn bytes(&self, name: &str, form: Option<Form>) -> Vec<u8> {
+        let mut file = Vec::new();
+        self.write(name, form, &mut file).expect("memory takes any bytes");
+        file
+    }
+
+    /// Returns how many bytes it has. With no `form` that goes by its size.
+    pub fn write(&self, name: &str, form: Option<Form>, out: &mut dyn io::Write) -> io::Result<usize> {
+        let is_wanted = form.map_or(self.edges.len() >= LEAST_EDGES_IN_PIECES, |form| form == Form::Pieces);
+        match is_wanted.then(|| InPieces::of(self)).flatten() {
+            Some(pieces) => pieces.write(name, out),
+            // A text holds any number.
+            None => self.write_text(name, out),
+        }
+    }
+
+    fn write_text(&self, name: &str, out: &mut dyn io::Write) -> io::Result<usize> {
         let name: String = name.chars().filter(|&letter| letter != '"' && !letter.is_control()).collect();
         let ends = self.edges.iter().map(|edge| edge.ends.map(|end| end as u32 + 1));
         // The graph comes last, but the comments have its digest.

@@ -9,8 +9,13 @@ use crate::read::gis::Attributes;
 use crate::read::report::Finding;
 use crate::read::site::Site;
 use api::Decimal;
+use rayon::iter::Either;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+use std::convert::Infallible;
 use std::fmt;
+use steiner::format::start;
 
 const PREFIX: &str = "#map ";
 
@@ -69,6 +74,23 @@ impl Entry {
         if let Self::Site(site) = self { Some(site) } else { None }
     }
 
+    /// Whether a file in pieces has it before its graph, where a solver finds it.
+    pub fn is_of_the_head(&self) -> bool {
+        use Entry::*;
+        matches!(self, VariantOf(_) | Trend(_) | NewRules | Geographic | Note(_) | Priced(_))
+    }
+
+    pub fn write_line(&self, text: &mut Vec<u8>) {
+        text.extend(PREFIX.as_bytes());
+        serde_json::to_writer(&mut *text, self).expect("an entry is plain data");
+        text.push(b'\n');
+    }
+
+    /// `None` if it makes no sense.
+    pub fn of_line(line: &[u8]) -> Option<Self> {
+        serde_json::from_slice(line.strip_prefix(PREFIX.as_bytes())?).ok()
+    }
+
     /// With its id and its name.
     pub fn named_vertex(&self) -> Option<(u32, &str, &str)> {
         match self {
@@ -90,27 +112,49 @@ pub type Class = String;
 
 /// `None` for a line that is marked as the legend's, but makes no sense.
 pub fn read(file: &[u8]) -> impl Iterator<Item = Option<Entry>> {
-    text::in_blocks(file, |block| Vec::from_iter(read_lazily(block))).flatten()
+    match pieces::File::open(start::split(file).1) {
+        Ok(file) => Either::Left(gathered(&file).into_iter()),
+        Err(_) => Either::Right(text::in_blocks(file, |block| Vec::from_iter(read_lazily(block))).flatten()),
+    }
 }
 
-/// The same, for a reader that wants only the first few.
+/// The entries of a damaged block are `None`.
+fn gathered(file: &pieces::File) -> Vec<Option<Entry>> {
+    let mut all = Vec::from_par_iter((0..file.manifest.entries).into_par_iter().map(|_| None));
+    let Ok(()) = pieces::gather(&mut all, file.pieces() + 2, |list| {
+        let legend = if list > file.pieces() { file.head() } else { file.legend(list) }.unwrap_or_default();
+        Ok::<_, Infallible>(legend.lines().map(|(number, line)| (number, Entry::of_line(line))).collect())
+    });
+    all
+}
+
+/// A text that has all [those entries](Entry::is_of_the_head), in order.
+pub fn head(file: &[u8]) -> Cow<'_, [u8]> {
+    pieces::File::open(start::split(file).1)
+        .map_or(file.into(), |file| file.head().unwrap_or_default().text.into())
+}
+
+/// Of a text, for a reader that wants only the first few.
 pub fn read_lazily(file: &[u8]) -> impl Iterator<Item = Option<Entry>> {
     let lines = text::lines(file).filter_map(|line| line.strip_prefix(PREFIX.as_bytes()));
     lines.map(|line| serde_json::from_slice(line).ok())
 }
 
-/// Only the entries whose lines begin so.
+/// Only a text's entries whose lines begin so.
 pub fn read_those<'a>(file: &'a [u8], start: &'a str) -> impl Iterator<Item = Entry> {
     text::lines_that_begin(file, start).filter_map(|rest| read_lazily(rest).next()?)
 }
 
-pub fn read_notes(file: &[u8]) -> impl Iterator<Item = String> {
-    read_those(file, "#map {\"note\"")
-        .filter_map(|entry| if let Entry::Note(note) = entry { Some(note) } else { None })
+pub fn read_notes(file: &[u8]) -> impl Iterator<Item = String> + use<> {
+    let note = |entry| if let Entry::Note(note) = entry { Some(note) } else { None };
+    Vec::from_iter(read_those(&head(file), "#map {\"note\"").filter_map(note)).into_iter()
 }
 
 /// Whether it was imported from roads, without reading all of its legend.
 pub fn is_of_roads(file: &[u8]) -> bool {
+    if let Ok(file) = pieces::File::open(start::split(file).1) {
+        return file.manifest.facts.is_of_roads;
+    }
     let mut head = text::lines(file).take_while(|line| !line.starts_with(b"SECTION Graph"));
     head.any(|line| line.starts_with(b"#map {\"site\""))
 }

@@ -22,7 +22,7 @@ impl Lineage {
     /// `instance` is what `file` was parsed to.
     pub fn of(file: &[u8], instance: &steiner::Instance) -> Self {
         let mut lineage = Self { instance: Some(instance.hash().into()), ..Self::default() };
-        for entry in legend::read_lazily(file).take(3).flatten() {
+        for entry in legend::read_lazily(&legend::head(file)).take(3).flatten() {
             match entry {
                 Entry::VariantOf(hashes) => lineage.variant_of = hashes,
                 Entry::Trend(trend) => lineage.trend = trend,

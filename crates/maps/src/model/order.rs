@@ -1,12 +1,14 @@
 //! A legend names edges by their places in the file. One that is deleted by hand would give every later one its neighbour's
 //! course and class. So a comment has a digest of their ends, whatever they cost.
 
+use super::form::Form;
 use super::legend::{self, Entry, Stretch};
 use super::{stamp, text};
 use crate::ImportError;
 use crate::hashing::HashSet;
 use crate::price::role::Role;
 use steiner::Instance;
+use steiner::format::start;
 
 const DIGITS: usize = 32;
 const PREFIX: &str = "#edges ";
@@ -29,6 +31,10 @@ fn digest(count: usize, ends: impl Iterator<Item = [u32; 2]>) -> String {
 
 /// `instance` is what `file` was parsed to.
 pub fn ensure_legend_fits(file: &[u8], instance: &Instance) -> Result<(), ImportError> {
+    if Form::of(file) == Form::Pieces {
+        let whole = pieces::File::open(start::split(file).1).and_then(|file| file.ensure_whole());
+        return whole.map_err(|error| ImportError(error.to_string()));
+    }
     let ends = instance.graph().edges().iter().map(|edge| edge.ends.map(|end| instance.number_of(end)));
     let mut comments = text::lines_that_begin(file, PREFIX).filter_map(|rest| text::lines(rest).next());
     let fits = match comments

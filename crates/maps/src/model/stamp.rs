@@ -1,6 +1,7 @@
 //! A digest of an instance's graph and sites, in a comment before them. It shows whether they are still those that its legend
 //! tells of, or were edited by hand.
 
+use super::form::Form;
 use super::text;
 use rayon::prelude::*;
 
@@ -16,8 +17,11 @@ pub fn line(graph: &[String]) -> String {
     format!("{PREFIX}{}\n", digest(blocks))
 }
 
-/// `None` for a file that has none.
+/// `None` for a text that has none. Pieces have their hashes instead.
 pub fn fits(file: &[u8]) -> Option<bool> {
+    if Form::of(file) == Form::Pieces {
+        return Some(true);
+    }
     let mut rest = text::lines_that_begin(file, PREFIX).next()?;
     let mut lines =
         rest.split_inclusive(|byte| b"\r\n".contains(byte)).inspect(|line| rest = &rest[line.len()..]);

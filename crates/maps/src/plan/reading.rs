@@ -59,7 +59,8 @@ impl Atlas {
         let damaged = legend::read(file)
             .map(|entry| entry.map(|entry| atlas.learn(entry, &mut terms)))
             .filter(Option::is_none)
-            .count();
+            .count()
+            + usize::from(atlas.instance.read_coordinates(file).is_err());
         if damaged > 0 {
             let note =
                 "Lines of the file's legend that are damaged, so that sites or cables may not be shown";
@@ -90,7 +91,9 @@ impl Atlas {
     /// It differs only in its terminals and its notes, and in free edges after the last. So it needs no map of its own.
     pub(crate) fn priced(&self, file: &[u8], instance: Arc<Instance>) -> Option<(Self, String)> {
         let lineage = Lineage::of(file, &instance);
-        let Entry::Priced(price) = legend::read_those(file, "#map {\"priced\"").next()? else { return None };
+        let Entry::Priced(price) = legend::read_those(&legend::head(file), "#map {\"priced\"").next()? else {
+            return None;
+        };
         let notes = legend::read_notes(file).collect();
         (lineage.variant_of.first() == self.lineage.instance.as_ref())
             .then(|| (Self { instance, lineage, notes, price: Some(price.clone()), ..self.clone() }, price))

@@ -18,6 +18,7 @@ pub(crate) use notes::{is_of_pricing, strip};
 
 use crate::import::Imported;
 use crate::model::draft::Draft;
+use crate::model::form::Form;
 use crate::model::insides;
 use crate::model::legend::Entry;
 use crate::model::limit::{Limit, TooFar};
@@ -62,8 +63,8 @@ fn number_or_text<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<O
     Ok(json.as_deref().map(crate::read::gis::Fields::plain))
 }
 
-pub struct Variant {
-    pub imported: Imported,
+pub struct Variant<F = String> {
+    pub imported: Imported<F>,
     /// The instance that the first of its changes was made to, and all of them in words.
     pub origin: String,
     pub words: String,
@@ -79,15 +80,38 @@ impl Change {
         &self,
         file: &[u8],
         instance: &Instance,
-        [old_name, name]: [&str; 2],
+        names: [&str; 2],
         budget: &Budget,
     ) -> Result<Variant, ImportError> {
+        self.written(file, instance, names, budget, Draft::file)
+    }
+
+    /// The same, but in pieces if `file` is.
+    pub fn apply_in_its_form(
+        &self,
+        file: &[u8],
+        instance: &Instance,
+        names: [&str; 2],
+        budget: &Budget,
+    ) -> Result<Variant<Vec<u8>>, ImportError> {
+        self.written(file, instance, names, budget, |draft, name| draft.bytes(name, Some(Form::of(file))))
+    }
+
+    fn written<F>(
+        &self,
+        file: &[u8],
+        instance: &Instance,
+        [old_name, name]: [&str; 2],
+        budget: &Budget,
+        write: impl FnOnce(&Draft, &str) -> F,
+    ) -> Result<Variant<F>, ImportError> {
         budget.spend(12 * file.len())?;
         let draft = Draft::of(file, instance, budget)?;
-        let (draft, mut variant) = self.apply_to(draft, file, instance, old_name, budget)?;
-        variant.imported.file = draft.file(name);
+        let (draft, Variant { imported, origin, words, rests_on_the_plan, keeps_numbers }) =
+            self.apply_to(draft, file, instance, old_name, budget)?;
+        let imported = imported.with_file(write(&draft, name));
         drop_aside(draft);
-        Ok(variant)
+        Ok(Variant { imported, origin, words, rests_on_the_plan, keeps_numbers })
     }
 
     /// `draft` is the file's. The variant has no file yet.
@@ -250,7 +274,7 @@ impl Change {
     }
 }
 
-impl Variant {
+impl<F: AsRef<[u8]>> Variant<F> {
     /// Fails if it rests on the original's plan, and that has not been found yet.
     pub fn require_plan(&self, original: &api::Answer) -> Result<(), ImportError> {
         match self.rests_on_the_plan && original.edges.is_none() && !original.status.is_proved() {
@@ -261,24 +285,31 @@ impl Variant {
         }
     }
 
-    /// Puts the old plan in front of the file, as its starting tree. `edges` are its answer's.
-    pub fn start_from(&mut self, plan: &Drawing, edges: &[api::Edge]) -> Result<(), ImportError> {
+    /// The old plan as a starting tree, to go in front of the file. `edges` are its answer's.
+    pub fn start(&self, plan: &Drawing, edges: &[api::Edge]) -> Result<Vec<u8>, ImportError> {
         if self.imported.obstacle.is_some() {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let file = &mut self.imported.file;
+        let file = self.imported.file.as_ref();
         let ends = match self.keeps_numbers {
             true => edges.iter().map(|&(from, to, _)| [from, to]).collect(),
             false => {
-                let instance =
-                    Instance::read(file.as_bytes()).map_err(|error| ImportError(error.to_string()))?;
-                let atlas = Atlas::new(file.as_bytes(), Arc::new(instance));
+                let instance = Instance::read(file).map_err(|error| ImportError(error.to_string()))?;
+                let atlas = Atlas::new(file, Arc::new(instance));
                 let ends = atlas.edges_along(plan)?;
                 drop_aside(atlas);
                 ends
             }
         };
-        file.insert_str(0, &String::from_utf8_lossy(&start::write(ends.into_iter())));
+        Ok(start::write(ends.into_iter()))
+    }
+}
+
+impl Variant {
+    /// Puts that in front of it.
+    pub fn start_from(&mut self, plan: &Drawing, edges: &[api::Edge]) -> Result<(), ImportError> {
+        let start = self.start(plan, edges)?;
+        self.imported.file.insert_str(0, &String::from_utf8_lossy(&start));
         Ok(())
     }
 }

@@ -27,6 +27,7 @@ mod more;
 mod optima;
 mod parts;
 mod pasted;
+mod pieces;
 mod places;
 mod plans;
 mod progress;

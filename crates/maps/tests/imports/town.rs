@@ -73,7 +73,11 @@ pub fn dataset(bytes: &[u8]) -> Dataset<'_> {
 
 impl Town {
     pub fn import(&self, budget: &Budget) -> Result<Imported, String> {
-        let import = Import {
+        self.request().run(budget).map_err(|error| error.to_string())
+    }
+
+    pub fn request(&self) -> Import<'_> {
+        Import {
             name: "town",
             roads: vec![dataset(&self.roads)],
             sites: vec![dataset(&self.sites)],
@@ -87,8 +91,7 @@ impl Town {
             max_route: self.max_route,
             too_far: self.too_far,
             ..Import::default()
-        };
-        import.run(budget).map_err(|error| error.to_string())
+        }
     }
 
     /// With each question answered by `all`.

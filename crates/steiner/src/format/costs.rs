@@ -6,6 +6,7 @@ use super::decimal::{Amount, Amounts, Decimal, MAX_PLACES};
 use super::{Fault, LazyModel, Model, ParseError, Prize, Scale, Sites};
 use crate::graph::{Edge, EdgeId, Graph, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::Tree;
+use rayon::prelude::*;
 use search::Cost;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -64,16 +65,63 @@ pub(super) struct StatedPrize<'a> {
     pub prize: Decimal<'a>,
 }
 
+pub(super) enum StatedEdges<'a> {
+    Lines(Vec<StatedEdge<'a>>),
+    /// Of a file in pieces. Its prizes count in this place too.
+    Units(Vec<Edge>, Scale),
+}
+
+impl<'a> StatedEdges<'a> {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Lines(edges) => edges.len(),
+            Self::Units(edges, _) => edges.len(),
+        }
+    }
+
+    /// Its line and its cost.
+    fn number(&self, edge: usize) -> (usize, Decimal<'a>) {
+        match self {
+            Self::Lines(edges) => (edges[edge].line, edges[edge].cost),
+            Self::Units(edges, scale) => (0, Decimal::short(edges[edge].cost, scale.places as i32)),
+        }
+    }
+
+    /// If they count in this place as they are.
+    fn already_in(&self, places: u32) -> Option<&[Edge]> {
+        match self {
+            Self::Units(edges, scale) if scale.places == places => Some(edges),
+            _ => None,
+        }
+    }
+
+    fn counted_in(&self, places: u32) -> Vec<Edge> {
+        match self {
+            Self::Lines(edges) => {
+                edges.iter().map(|edge| Edge { ends: edge.ends, cost: units(edge.cost, places) }).collect()
+            }
+            Self::Units(edges, scale) => {
+                let unit = 10u64.checked_pow(scale.places - places).unwrap_or(Cost::MAX);
+                let edge =
+                    |&Edge { ends, cost }| Edge { ends, cost: if unit == 1 { cost } else { cost / unit } };
+                edges.par_iter().map(edge).collect()
+            }
+        }
+    }
+}
+
 /// A graph whose costs are still the file's.
 pub(super) struct StatedGraph<'a> {
     pub vertices: usize,
-    pub edges: Vec<StatedEdge<'a>>,
+    pub edges: StatedEdges<'a>,
     pub terminals: Vec<Vertex>,
     /// These three are sorted by vertex.
     pub roots: Vec<Vertex>,
     pub prizes: Vec<StatedPrize<'a>>,
     pub groups: Vec<Vertex>,
 }
+
+pub(super) type Count<'a> = &'a dyn Fn(&StatedGraph) -> Result<(Counted, Costs), ParseError>;
 
 /// The same, counted in some decimal place.
 pub(super) struct Counted {
@@ -94,27 +142,39 @@ impl Counted {
 impl StatedGraph<'_> {
     /// Each time that a line names a vertex.
     pub fn named(&mut self) -> impl Iterator<Item = &mut Vertex> {
-        let ends = self.edges.iter_mut().flat_map(|edge| &mut edge.ends);
+        let (lines, units) = match &mut self.edges {
+            StatedEdges::Lines(edges) => (&mut edges[..], &mut [][..]),
+            StatedEdges::Units(edges, _) => (&mut [][..], &mut edges[..]),
+        };
+        let ends =
+            lines.iter_mut().map(|edge| &mut edge.ends).chain(units.iter_mut().map(|edge| &mut edge.ends));
         let prized = self.prizes.iter_mut().map(|prize| &mut prize.site);
-        ends.chain(&mut self.terminals).chain(&mut self.roots).chain(prized).chain(&mut self.groups)
+        ends.flatten().chain(&mut self.terminals).chain(&mut self.roots).chain(prized).chain(&mut self.groups)
     }
 
     /// Each cost and prize, with its line.
     fn numbers(&self) -> impl Iterator<Item = (usize, Decimal<'_>)> {
         let prizes = self.prizes.iter().map(|prize| (prize.line, prize.prize));
-        self.edges.iter().map(|edge| (edge.line, edge.cost)).chain(prizes)
+        (0..self.edges.len()).map(|edge| self.edges.number(edge)).chain(prizes)
     }
 
-    /// With no look at the model, whose tolls may overflow. `None` if the file's own numbers do.
-    pub fn exactly(&self) -> Option<(Counted, Costs)> {
+    /// With no look at the model, whose tolls may overflow, unless the file's own numbers do.
+    pub fn without_a_model(&self) -> Result<(Counted, Costs), ParseError> {
         let scale = Scale { places: self.finest() };
-        let fits = capped_sum(self.numbers().map(|(_, number)| units(number, scale.places))) <= AUTO_LIMIT;
-        let changed = Amounts::new([].into_iter());
-        fits.then(|| (self.counted_in(scale.places), Costs { scale, finest: scale, changed }))
+        if capped_sum(self.numbers().map(|(_, number)| units(number, scale.places))) > AUTO_LIMIT {
+            return self.in_integers(Some(Rounding::Auto));
+        }
+        Ok((
+            self.counted_in(scale.places),
+            Costs { scale, finest: scale, changed: Amounts::new([].into_iter()) },
+        ))
     }
 
     fn finest(&self) -> u32 {
-        self.numbers().map(|(_, number)| number.places()).max().unwrap_or(0)
+        match self.edges {
+            StatedEdges::Lines(_) => self.numbers().map(|(_, number)| number.places()).max().unwrap_or(0),
+            StatedEdges::Units(_, scale) => scale.places,
+        }
     }
 
     pub fn in_integers(&self, rounding: Option<Rounding>) -> Result<(Counted, Costs), ParseError> {
@@ -148,17 +208,16 @@ impl StatedGraph<'_> {
             }
             places = fitting;
         }
-        let changed = (0..).zip(&self.edges).zip(counted.graph.edges());
-        let changed =
-            changed.filter(|((_, stated), edge)| stated.cost.places() > places || edge.cost == TOO_DEAR);
-        let changed = Amounts::new(changed.map(|((edge, stated), _)| (edge, stated.cost)));
+        let may_differ = 0..self.edges.already_in(places).map_or(self.edges.len(), |_| 0);
+        let changed = may_differ.map(|edge| (edge as EdgeId, self.edges.number(edge).1));
+        let is_capped = |edge: EdgeId| counted.graph.edges()[edge as usize].cost == TOO_DEAR;
+        let changed = Amounts::new(changed.filter(|&(edge, cost)| cost.places() > places || is_capped(edge)));
         Ok((counted, Costs { scale: Scale { places }, finest: Scale { places: finest }, changed }))
     }
 
     fn counted_in(&self, places: u32) -> Counted {
-        let edge = |&StatedEdge { ends, cost, .. }: &StatedEdge| Edge { ends, cost: units(cost, places) };
         let terminals = [&self.terminals[..], &self.roots].concat();
-        let graph = Arc::new(Graph::new(self.vertices, self.edges.iter().map(edge).collect(), terminals));
+        let graph = Arc::new(Graph::new(self.vertices, self.edges.counted_in(places), terminals));
         let prize = |&StatedPrize { site, prize, .. }: &StatedPrize| Prize {
             site,
             cost: units(prize, places),
@@ -190,10 +249,10 @@ impl StatedGraph<'_> {
             } else if cost == TOO_DEAR && counted.model.fallback().is_some_and(|lean| lean.cost < TOO_DEAR) {
                 return Ok((0, counted));
             } else if cost == TOO_DEAR {
-                let own = edges.iter().filter_map(|&edge| self.edges.get(edge as usize));
+                let own = edges.iter().map(|&edge| edge as usize).filter(|&edge| edge < self.edges.len());
                 let dearest = |&(_, number): &(usize, Decimal)| units(number, places);
                 let (culprit, fault) = match counted.sites.are_plain() {
-                    true => (own.map(|edge| (edge.line, edge.cost)).max_by_key(dearest), Fault::Overflow),
+                    true => (own.map(|edge| self.edges.number(edge)).max_by_key(dearest), Fault::Overflow),
                     false => (self.numbers().max_by_key(dearest), Fault::TollsOverflow),
                 };
                 return Err(ParseError { line: culprit.map_or(1, |(line, _)| line), fault });

@@ -170,6 +170,16 @@ impl Amount {
         (digits.len() <= 4).then(|| Unrounded(std::array::from_fn(digit)))
     }
 
+    /// `None` unless it is a whole number of the scale's units, and that fits a word.
+    pub fn units(&self, scale: Scale) -> Option<Cost> {
+        match self.0 {
+            Exact::Short(digits, places) => {
+                digits.checked_mul(10u64.checked_pow(scale.places.checked_sub(places)?)?)
+            }
+            Exact::Long(_) => scale.parse(&self.to_string()),
+        }
+    }
+
     /// How many decimal places it needs.
     pub fn places(&self) -> u32 {
         match &self.0 {

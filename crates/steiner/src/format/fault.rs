@@ -2,9 +2,9 @@
 
 /// The caller adds the file's name.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("line {line}: {fault}")]
+#[error("{}{fault}", if *line == 0 { String::new() } else { format!("line {line}: ") })]
 pub struct ParseError {
-    /// Counts from 1.
+    /// Counts from 1. It is 0 in a file that is in pieces, which has no lines.
     pub line: usize,
     pub fault: Fault,
 }
@@ -17,6 +17,8 @@ pub enum Fault {
     Truncated,
     #[error("the file is truncated: Gridwise wrote it, and it has no EOF")]
     NoEof,
+    #[error(transparent)]
+    Pieces(pieces::Error),
     #[error("{0} is missing")]
     Missing(&'static str),
     #[error("{0} appears twice")]

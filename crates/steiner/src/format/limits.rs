@@ -1,4 +1,4 @@
-//! The most that a file may declare.
+//! The most that a file may declare. Thirty million premises have about 100 million vertices and 160 million edges.
 
-pub const MAX_VERTICES: u64 = 50_000_000;
-pub const MAX_EDGES: u64 = 100_000_000;
+pub const MAX_VERTICES: u64 = 150_000_000;
+pub const MAX_EDGES: u64 = 300_000_000;

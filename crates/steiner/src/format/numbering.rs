@@ -18,7 +18,8 @@ pub enum Numbering {
 impl Numbering {
     /// Renumbers the graph if need be.
     pub(super) fn of(graph: &mut StatedGraph) -> Self {
-        if graph.vertices <= graph.named().count() + SPARE_VERTICES {
+        if graph.vertices <= 2 * graph.edges.len() || graph.vertices <= graph.named().count() + SPARE_VERTICES
+        {
             return Self::All(graph.vertices);
         }
         let uses: Vec<&mut Vertex> = graph.named().collect();

@@ -18,6 +18,12 @@ impl ProtectionSection {
         Self { line, sites: Vec::new() }
     }
 
+    /// Of a file that has no lines. The sites are in its own numbers.
+    pub fn of(sites: impl Iterator<Item = u64>) -> Option<Self> {
+        Some(Self { line: 0, sites: sites.map(|site| (site, 0)).collect() })
+            .filter(|own| !own.sites.is_empty())
+    }
+
     pub fn read(&mut self, number: usize, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
         if !keyword.eq_ignore_ascii_case(b"p") {
             return Err(unexpected("P or END", Some(keyword)));

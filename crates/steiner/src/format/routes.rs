@@ -41,6 +41,12 @@ impl RoutesSection {
         Self { line, ..Self::default() }
     }
 
+    /// Of a file that has no lines. The sites are in its own numbers.
+    pub fn of(limit: u32, lengths: Vec<u32>, allowances: impl Iterator<Item = (u64, u32)>) -> Self {
+        let allowances = allowances.map(|(site, own)| (site, 0, own)).collect();
+        Self { line: 0, limit: Some(limit), lengths, allowances }
+    }
+
     pub fn read(&mut self, number: usize, keyword: &[u8], line: &mut Line) -> Result<(), Fault> {
         match keyword {
             b"L" | b"l" if self.lengths.len() as u64 == MAX_EDGES => {

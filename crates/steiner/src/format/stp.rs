@@ -1,18 +1,18 @@
 //! The sections of a file. Memory follows what the file holds, never what it declares.
 
-use super::costs::{Costs, Counted, StatedEdge, StatedGraph, StatedPrize};
+use super::costs::{Count, StatedEdge, StatedEdges, StatedGraph, StatedPrize};
 use super::decimal::Decimal;
 use super::line::{Line, unexpected};
 use super::plain_line::PlainLine;
 use super::protection::ProtectionSection;
 use super::routes::RoutesSection;
-use super::{Fault, File, MAX_EDGES, MAX_VERTICES, Numbering, ParseError, Rounding};
+use super::{Fault, File, MAX_EDGES, MAX_VERTICES, ParseError};
 use crate::graph::Vertex;
 
 pub(super) const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 /// DOS ended a text so, and `copy` still does.
 const CTRL_Z: u8 = 0x1a;
-const MAX_NAME_LETTERS: usize = 200;
+pub(super) const MAX_NAME_LETTERS: usize = 200;
 const LONG_LIST: usize = 1 << 12;
 
 /// Keywords and section names that only other Steiner variants use.
@@ -74,14 +74,8 @@ struct Parser<'a> {
     coordinates: Vec<Located<(u64, [f64; 2])>>,
 }
 
-pub fn parse(bytes: &[u8], rounding: Option<Rounding>) -> Result<File, ParseError> {
-    read(bytes)?.finish(|stated| stated.in_integers(rounding))
-}
-
-/// For a file that will not be solved. It is rounded only if its own numbers overflow.
-pub fn parse_lazily(bytes: &[u8]) -> Result<File, ParseError> {
-    read(bytes)?
-        .finish(|stated| stated.exactly().map_or_else(|| stated.in_integers(Some(Rounding::Auto)), Ok))
+pub(super) fn parse(bytes: &[u8], count: Count) -> Result<File, ParseError> {
+    read(bytes)?.finish(count)
 }
 
 fn read(bytes: &[u8]) -> Result<Parser<'_>, ParseError> {
@@ -341,10 +335,7 @@ impl<'a> Parser<'a> {
         Ok(())
     }
 
-    fn finish(
-        self,
-        count: impl Fn(&StatedGraph) -> Result<(Counted, Costs), ParseError>,
-    ) -> Result<File, ParseError> {
+    fn finish(self, count: Count) -> Result<File, ParseError> {
         let at_end = |fault| ParseError { line: self.line, fault };
         if self.section.is_some() {
             return Err(at_end(Fault::Truncated));
@@ -359,7 +350,7 @@ impl<'a> Parser<'a> {
         let terminals = self.terminals.iter().map(|&(line, vertex)| checked(line, vertex));
         let terminals = terminals.collect::<Result<_, _>>()?;
         let places = self.coordinates.iter().map(|&(line, (vertex, at))| Ok((checked(line, vertex)?, at)));
-        let mut coordinates = places.collect::<Result<Vec<_>, _>>()?;
+        let mut coordinates = places.collect::<Result<Vec<_>, ParseError>>()?;
         coordinates.sort_by_key(|&(vertex, _)| vertex);
         let groups = self.groups.iter().map(|&(line, vertex)| checked(line, vertex));
         let mut groups = groups.collect::<Result<Vec<_>, _>>()?;
@@ -376,33 +367,16 @@ impl<'a> Parser<'a> {
         }
         let has_new_lines =
             self.speaks_of_prizes || self.group_count.is_some() || !roots.is_empty() || !prizes.is_empty();
-        let mut stated =
-            StatedGraph { vertices: vertices as usize, edges: self.edges, terminals, roots, prizes, groups };
-        let numbering = Numbering::of(&mut stated);
-        let (size, has_root) = ((vertices, stated.edges.len()), !stated.roots.is_empty());
-        let routes = self.routes.map(|section| section.finish(size, has_root, &numbering)).transpose()?;
-        let protected = match self.protection {
-            Some(section) if routes.is_some() => {
-                return Err(ParseError { line: section.line, fault: Fault::ProtectionWithRoutes });
-            }
-            Some(section) => section.finish(&stated, &numbering)?,
-            None => Vec::new(),
-        };
-        let (Counted { graph, sites, model }, costs) = count(&stated)?;
-        let (name, doubts) = (self.name, self.doubts);
+        let edges = StatedEdges::Lines(self.edges);
+        let stated = StatedGraph { vertices: vertices as usize, edges, terminals, roots, prizes, groups };
+        let file = File::of(stated, self.routes, self.protection, count)?;
         Ok(File {
-            name,
-            graph,
-            sites,
-            routes,
-            protected,
-            model,
-            numbering,
-            costs,
-            doubts,
+            name: self.name,
+            doubts: self.doubts,
             cut,
-            coordinates,
+            coordinates: coordinates.into(),
             has_new_lines,
+            ..file
         })
     }
 

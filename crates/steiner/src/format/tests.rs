@@ -107,7 +107,7 @@ fn harmless_oddities_are_accepted() {
     assert_eq!(file.name.as_deref(), Some("A #1"));
     assert_eq!(costs(&file), [0, 4, 3, 5]);
     assert_eq!(file.graph.terminals(), [0, 2]);
-    assert_eq!(file.coordinates, [(1, [-1.5, 7.0])]);
+    assert_eq!(file.coordinates.get().unwrap()[..], [(1, [-1.5, 7.0])]);
 }
 
 #[test]

@@ -1,0 +1,179 @@
+//! A file in pieces is the instance that its text is, for the solver, the checker and the plan.
+
+use crate::town::*;
+use api::Answer;
+use gridwise_maps::gis::write::Layer;
+use gridwise_maps::variant::Change;
+use gridwise_maps::{Atlas, Budget, Form, Rules, TooFar};
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+use std::sync::Arc;
+use steiner::format::start;
+use steiner::{Assurance, Instance, Settings};
+
+/// Streets in a grid, with several exchanges, and a site that is too far from any street.
+fn county(seed: u64, has_revenues: bool) -> Town {
+    let mut dice = rand_pcg::Pcg64::seed_from_u64(seed);
+    let street = |(number, step): (u32, u32)| {
+        let (across, along) = (f64::from(number / 2 * 200), f64::from(step * 200));
+        let ends = [[along, across], [along + 100.0, across + 7.0], [along + 200.0, across]];
+        line(
+            &ends.map(|[x, y]| if number % 2 == 0 { [x, y] } else { [y, x] }),
+            json!({"highway": "residential"}),
+        )
+    };
+    let roads = layer((0..10).flat_map(|number| (0..4).map(move |step| (number, step))).map(street));
+    let site = |number: u32| {
+        let at = if number == 9 { [5000.0; 2] } else { [0; 2].map(|_| dice.random_range(0.0..800.0)) };
+        let revenue = (has_revenues && number > 9).then(|| f64::from(dice.random_range(1..900)) / 4.0);
+        point(at, json!({"id": format!("s{number}"), "source": u8::from(number < 5), "revenue": revenue}))
+    };
+    Town { roads, sites: layer((0..45).map(site)), ..Town::default() }
+}
+
+fn counties() -> Vec<Town> {
+    let duct = Some(lines(&[&[[0.0, 0.0], [100.0, 7.0], [200.0, 0.0], [300.0, 7.0], [400.0, 0.0]]]));
+    vec![
+        county(1, false),
+        county(2, true),
+        Town { rules: Rules { reach: Some(40.0), ..Rules::default() }, ..county(3, true) },
+        Town { existing: duct, ..county(4, true) }.whole(),
+        Town { max_route: Some(450.0), too_far: Some(TooFar::Serve), ..county(5, true) },
+        Town { max_route: Some(350.0), too_far: Some(TooFar::Leave), ..county(6, false) },
+    ]
+}
+
+fn written(import: &gridwise_maps::Import, form: Form) -> Vec<u8> {
+    let mut file = Vec::new();
+    import.prepare(&Budget::unlimited()).unwrap().file.write(Some(form), &mut file).unwrap();
+    assert_eq!(Form::of(&file), form);
+    file
+}
+
+fn parse(file: &[u8]) -> Instance {
+    Instance::parse(file, Settings::default().with_assurance(Assurance::Verify)).unwrap()
+}
+
+/// All that the solver knows of it.
+fn problem(file: &[u8]) -> String {
+    let own = parse(file);
+    own.read_coordinates(file).unwrap();
+    let places =
+        Vec::from_iter((1..=own.graph().vertex_count() as u32).map(|vertex| own.coordinates(vertex)));
+    let rules = (own.routes(), own.protected(), own.name(), own.scale(), gridwise_maps::notes(file));
+    format!("{:?}", (own.graph().edges(), own.graph().terminals(), own.sites(), rules, places))
+}
+
+fn rows(layer: &Layer) -> Vec<String> {
+    let mut rows = Vec::from_iter(layer.rows.iter().map(|row| json!([row.polyline, row.fields]).to_string()));
+    rows.sort();
+    rows
+}
+
+fn check(file: &[u8], answer: &Answer) -> Result<Option<usize>, String> {
+    let edges = answer.edges.iter().flatten().map(|(from, to, cost)| ([*from, *to], cost.as_str())).collect();
+    let cost = answer.cost.as_ref().unwrap().as_str();
+    let answer = proof::Answer { edges, cost, lower_bound: None, says_optimal: false, rounded: None };
+    answer.check(file).map_err(|why| why.to_string())
+}
+
+#[test]
+fn pieces_hold_the_problem_and_give_the_plan_of_their_text() {
+    for town in counties() {
+        let (file, solved) = (written(&town.request(), Form::Pieces), town.plan());
+        assert_eq!(problem(&file), problem(solved.file.as_bytes()));
+        assert_eq!(
+            check(&file, &solved.answer).unwrap(),
+            check(solved.file.as_bytes(), &solved.answer).unwrap()
+        );
+        let plans = [&Atlas::new(&file, Arc::new(parse(&file))), &solved.atlas].map(|atlas| {
+            let plan = atlas.plan(&solved.answer);
+            ([&plan.cables, &plan.sites, &plan.report, &plan.bill.layer()].map(rows), plan.notes)
+        });
+        assert_eq!(plans[0], plans[1]);
+    }
+}
+
+#[test]
+fn the_checker_reads_the_same_protected_sites_and_limits() {
+    let (protected, limited) = (county(7, false), &counties()[4]);
+    for import in [gridwise_maps::Import { protects_all: true, ..protected.request() }, limited.request()] {
+        let files = [Form::Pieces, Form::Stp].map(|form| written(&import, form));
+        assert_eq!(problem(&files[0]), problem(&files[1]));
+        let [one, other] = files.map(|file| proof::Instance::parse(&file).unwrap());
+        assert_eq!(
+            [one.rings().is_some(), one.routes().is_some()],
+            [import.protects_all, !import.protects_all]
+        );
+        assert_eq!(one.is_feasible(), other.is_feasible());
+    }
+}
+
+#[test]
+fn costs_are_rounded_alike_in_either_form() {
+    let mut settings = Settings::default().with_assurance(Assurance::Verify);
+    settings.rounding = Some(steiner::format::Rounding::Decimals(0));
+    let [one, other] = [Form::Pieces, Form::Stp].map(|form| {
+        let own = Arc::new(Instance::parse(&written(&county(2, true).request(), form), settings).unwrap());
+        let Ok(local::Outcome::Optimal { best, .. }) = local::solve(own.clone(), &local::Options::default())
+        else {
+            panic!("no optimum")
+        };
+        (own.rounded_to(), best.cost, own.stated_edges(&Vec::from_iter(0..own.graph().edges().len() as u32)))
+    });
+    assert!(one == other && one.0 == Some(0));
+}
+
+#[test]
+fn a_variant_of_pieces_is_in_pieces_and_is_that_of_the_text() {
+    for change in
+        [json!({"tariff": ["residential=3"]}), json!({"site": ["s20=skip"]}), json!({"per_premise": 90})]
+    {
+        let change: Change = serde_json::from_str(&change.to_string()).unwrap();
+        let [one, other] = [Form::Pieces, Form::Stp].map(|form| {
+            let file = written(&county(2, true).request(), form);
+            let variant =
+                change.apply_in_its_form(&file, &parse(&file), ["old", "new"], &Budget::unlimited());
+            let variant = variant.unwrap().imported.file;
+            assert_eq!(Form::of(&variant), form);
+            problem(&variant)
+        });
+        assert_eq!(one, other);
+    }
+}
+
+#[test]
+fn the_graph_alone_can_be_solved_but_is_no_whole_file() {
+    let file = written(&county(1, false).request(), Form::Pieces);
+    let graph = &file[..pieces::File::open(&file).unwrap().graph_bytes()];
+    let (whole, part) = (parse(&file), parse(graph));
+    assert_eq!((whole.hash(), whole.graph().edges()), (part.hash(), part.graph().edges()));
+    assert_eq!(gridwise_maps::notes(graph), gridwise_maps::notes(&file));
+    assert!(part.checkers_reading().unwrap().is_ok() && whole.ensure_whole().is_ok());
+    assert!(part.ensure_whole().unwrap_err().to_string().starts_with("the file is truncated"));
+    assert!(gridwise_maps::ensure_legend_fits(graph, &part).is_err());
+}
+
+#[test]
+fn any_damage_is_refused() {
+    let file = written(&county(1, false).request(), Form::Pieces);
+    let is_refused = |file: &[u8]| !Instance::read(file).is_ok_and(|own| own.ensure_whole().is_ok());
+    for place in (0..file.len()).step_by(37) {
+        let mut damaged = file.clone();
+        damaged[place] ^= 1 << (place % 8);
+        assert!(is_refused(&damaged) && is_refused(&file[..place]), "{place}");
+    }
+    assert!(is_refused(&[&file[..], b"\n"].concat()));
+}
+
+#[test]
+fn pieces_travel_as_they_are_with_a_start_or_without() {
+    let file = written(&county(1, false).request(), Form::Pieces);
+    for front in [Vec::new(), start::write([[1, 50]].into_iter())] {
+        let whole = [&front[..], &file].concat();
+        let upload = api::Upload::new(&whole).unwrap().0;
+        assert!(upload.starts_with(&file) && api::Upload::unpack(&upload).unwrap() == whole);
+        assert!(api::Upload::measure(&upload).unwrap().lines > parse(&whole).graph().edges().len() as u64);
+        assert_eq!(parse(&whole).start().is_some(), !front.is_empty());
+    }
+}

@@ -1,0 +1,153 @@
+//! What a file lists, whatever its form. It refuses whatever might change the problem.
+
+use crate::network::{Edge, Limits, Network};
+use crate::rejection::ensure;
+use crate::sites::Sites;
+use crate::trenches::Trenches;
+use crate::units::Ends;
+use crate::{Checked, Cost, Vertex};
+use bigdecimal::BigDecimal;
+use rayon::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) const MAX_VERTICES: usize = 150_000_000;
+/// A file that declares more than this many vertices that it cannot have named keeps only those that it does name.
+const SPARE_VERTICES: usize = 1 << 16;
+pub(crate) const MAX_PLACES: i64 = 400;
+/// Fewer are sorted on the caller's own thread.
+const MANY_EDGES: usize = 1 << 20;
+
+/// The file's numbers, less one, of the vertices that were kept, unless all were.
+#[derive(Default)]
+pub(crate) struct Kept(Option<Vec<Vertex>>);
+
+impl Kept {
+    pub fn vertex(&self, number: u32) -> Option<Vertex> {
+        let index = number.checked_sub(1)?;
+        self.0
+            .as_ref()
+            .map_or(Some(index), |kept| kept.binary_search(&index).ok().map(|place| place as Vertex))
+    }
+
+    pub fn number(&self, vertex: Vertex) -> u32 {
+        1 + self.0.as_ref().map_or(vertex, |kept| kept[vertex as usize])
+    }
+}
+
+/// A cost or a prize.
+pub(crate) trait Number {
+    /// How many decimal places it needs.
+    fn places(&self) -> i64;
+    /// Rounded down, and [`crate::MAX_COST`] at most.
+    fn in_units(&self, places: i64) -> Cost;
+    fn exactly(&self) -> Checked<BigDecimal>;
+}
+
+#[derive(Default)]
+pub(crate) struct Listing<N> {
+    pub vertex_count: usize,
+    /// Its numbers count in this decimal place.
+    pub scale: i64,
+    pub edges: Vec<(Ends, N)>,
+    pub terminals: Vec<Vertex>,
+    pub roots: Vec<Vertex>,
+    pub prizes: Vec<(Vertex, N)>,
+    pub groups: Vec<Vertex>,
+    pub limit: Option<u32>,
+    pub lengths: Vec<u32>,
+    pub allowances: BTreeMap<Vertex, u32>,
+    pub protected: Vec<Vertex>,
+}
+
+/// A file, counted in so many decimal places.
+pub(crate) struct Counted {
+    pub sites: Sites,
+    pub routes: Option<Network>,
+    pub rings: Option<Trenches>,
+    pub places: i64,
+    pub kept: Kept,
+}
+
+impl<N: Number> Listing<N> {
+    pub fn finish(mut self, decimals: Option<u32>) -> Checked<Counted> {
+        let vertex_count = self.vertex_count;
+        ensure!(vertex_count <= MAX_VERTICES, "no usable count of vertices");
+        ensure!(self.named().all(|vertex| (*vertex as usize) < vertex_count), "a vertex is out of range");
+        let is_sparse = vertex_count > self.named().count() + SPARE_VERTICES;
+        let kept = is_sparse.then(|| self.keep_named_vertices());
+        let vertex_count = kept.as_ref().map_or(vertex_count, Vec::len);
+
+        let costs = self.edges.iter().map(|(_, cost)| cost).chain(self.prizes.iter().map(|(_, prize)| prize));
+        let places = costs.fold(0, |places, cost| places.max(cost.places())) + self.scale;
+        ensure!(places <= MAX_PLACES, "a cost has too many decimal places");
+        let places = decimals.map_or(places, |decimals| places.min(decimals.into()));
+        let (kept, shift) = (Kept(kept), places - self.scale);
+        let routes = self.limit.map(|limit| self.routes(limit, shift, &kept)).transpose()?;
+        let protected = BTreeSet::from_iter(self.protected.iter().copied());
+        ensure!(protected.is_empty() || routes.is_none(), "it has both protected sites and a longest route");
+        let trenches = self.edges.iter().filter(|_| !protected.is_empty());
+        let trenches = trenches.map(|(ends, cost)| (*ends, cost.in_units(shift))).collect();
+        let sites = self.into_sites(vertex_count, shift)?;
+        let is_site = |site| sites.required.contains(site) || sites.prizes.contains_key(site);
+        ensure!(protected.iter().all(is_site), "a protected vertex is no site");
+        let rings =
+            (!protected.is_empty()).then(|| Trenches::of_file(trenches, &sites, &protected)).transpose()?;
+        let routes = routes.map(|(edges, limits)| Network::new(edges, &sites, &limits)).transpose()?;
+        Ok(Counted { sites, routes, rings, places, kept })
+    }
+
+    fn routes(&self, usual: u32, places: i64, kept: &Kept) -> Checked<(Vec<Edge>, Limits)> {
+        ensure!(self.lengths.len() == self.edges.len(), "the count of lengths is wrong");
+        let own = self.allowances.iter().filter_map(|(&site, &limit)| Some((kept.vertex(site + 1)?, limit)));
+        let edges = self.edges.iter().zip(&self.lengths);
+        let edges =
+            edges.map(|((ends, cost), &length)| Edge { ends: *ends, cost: cost.in_units(places), length });
+        Ok((edges.collect(), Limits { usual, own: own.collect() }))
+    }
+
+    fn into_sites(self, vertex_count: usize, places: i64) -> Checked<Sites> {
+        let mut sites = Sites {
+            vertex_count,
+            edges: simplified(
+                self.edges.into_iter().map(|(ends, cost)| (ends, cost.in_units(places))).collect(),
+            ),
+            required: self.terminals.iter().chain(&self.roots).copied().collect(),
+            roots: self.roots.into_iter().collect(),
+            prizes: self.prizes.iter().map(|(site, prize)| (*site, prize.in_units(places))).collect(),
+            groups: self.groups.into_iter().collect(),
+        };
+        ensure!(sites.prizes.len() == self.prizes.len(), "a site has two prizes");
+        ensure!(sites.roots.is_disjoint(&sites.groups), "a root is a group");
+        let is_group = |end: &Vertex| sites.groups.contains(end);
+        ensure!(!sites.edges.iter().any(|(ends, _)| ends.iter().all(is_group)), "an edge joins two groups");
+        sites.prizes.retain(|site, _| !sites.required.contains(site));
+        Ok(sites)
+    }
+
+    fn named(&mut self) -> impl Iterator<Item = &mut Vertex> {
+        let ends = self.edges.iter_mut().flat_map(|(ends, _)| ends);
+        let prized = self.prizes.iter_mut().map(|(site, _)| site);
+        let sites = self.terminals.iter_mut().chain(&mut self.roots).chain(prized);
+        ends.chain(sites).chain(&mut self.groups).chain(&mut self.protected)
+    }
+
+    fn keep_named_vertices(&mut self) -> Vec<Vertex> {
+        let kept = Vec::from_iter(self.named().map(|vertex| *vertex).chain([0]).collect::<BTreeSet<_>>());
+        for vertex in self.named() {
+            *vertex = kept.partition_point(|other| other < vertex) as Vertex;
+        }
+        kept
+    }
+}
+
+pub(crate) fn simplified(mut edges: Vec<(Ends, Cost)>) -> Vec<(Ends, Cost)> {
+    edges.retain(|([a, b], _)| a != b);
+    edges.iter_mut().for_each(|(ends, _)| ends.sort_unstable());
+    if edges.len() < MANY_EDGES {
+        edges.sort_unstable()
+    } else {
+        edges.par_sort_unstable()
+    }
+    edges.dedup_by_key(|&mut (ends, _)| ends);
+    edges
+}
