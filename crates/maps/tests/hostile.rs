@@ -81,7 +81,7 @@ fn damaged_files() {
                 if is_inside { zipped_mutant(&file, &mut dice) } else { mutant(file.clone(), &mut dice) };
             let (roads, sites) =
                 if file == workbook { (roads.clone(), bytes) } else { (bytes, files::SITES.into()) };
-            let town = Town { roads, sites, ..Town::default() };
+            let town = Town { roads, sites, ..Town::default().all_roads() };
             imported += usize::from(survives(&format!("mutant {number} of format {format}"), &town));
         }
         assert!((10..MUTANTS - 10).contains(&imported), "{imported} of format {format}");

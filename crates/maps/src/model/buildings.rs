@@ -16,14 +16,16 @@ impl Buildings {
         );
     }
 
-    /// Where an edge begins on the ground, if it leads from this vertex and between these positions.
-    pub fn start(&self, vertex: u32, [from, to]: [Position; 2]) -> Position {
-        self.0.get(&vertex).map_or(from, |outline| Place::new(from, outline).drop_to(to)[0])
+    /// Where an edge begins on the ground, if it leads from this vertex and between these positions. A drop that leaves
+    /// elsewhere than at the nearest point has a bend on the wall.
+    pub fn start(&self, vertex: u32, [from, to]: [Position; 2], bends: &[Position]) -> Position {
+        let toward = bends.first().copied().unwrap_or(to);
+        self.0.get(&vertex).map_or(from, |outline| Place::new(from, outline).drop_to(toward)[0])
     }
 
     /// All of that edge, if it has these bends.
     pub fn polyline(&self, vertex: u32, [from, to]: [Position; 2], bends: &[Position]) -> Vec<Position> {
-        let from = self.start(vertex, [from, to]);
+        let from = self.start(vertex, [from, to], bends);
         let mut polyline = Vec::with_capacity(bends.len() + 2);
         polyline.push(from);
         polyline.extend(bends.iter().filter(|bend| ![from, to].contains(bend)));

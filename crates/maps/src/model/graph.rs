@@ -122,9 +122,9 @@ impl<'a> Graph<'a> {
     fn add_straight(
         &mut self,
         mut ends: [usize; 2],
-        &Straight { leg, rate, metres, ref passed }: &Straight,
+        &Straight { leg, rate, metres, has_door, ref passed }: &Straight,
     ) -> Result<(), ImportError> {
-        let (mut passed, mut cuts) = (passed.clone(), Vec::new());
+        let (mut passed, mut cuts, first) = (passed.clone(), Vec::new(), self.draft.edges.len());
         let own = self.parties(*self.passages.get(&ends[0]).unwrap_or(&ends[0]));
         passed.retain(|(site, _)| own.binary_search(site).is_err());
         if !self.draft.groups.contains(&ends[0]) {
@@ -156,6 +156,10 @@ impl<'a> Graph<'a> {
             (last, paid) = (next, due);
         }
         self.draft.add_edge([last, ends[1]], self.units(whole) - paid);
+        // A tip is at the door itself.
+        if has_door && self.tips.last() != Some(&(ends[0] + 1)) {
+            self.draft.legend.push(Entry::Bends(first + 1, vec![leg[0]]));
+        }
         Ok(())
     }
 

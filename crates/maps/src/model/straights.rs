@@ -4,6 +4,7 @@ use super::draft::Draft;
 use crate::earth::{self, Plane, Position};
 use crate::join::Index;
 use crate::price::ground::{Ground, Rate};
+use crate::read::place::Place;
 use crate::{Budget, ImportError};
 
 const BYTES_PER_PASSED_SITE: usize = 100;
@@ -12,6 +13,8 @@ pub struct Straight<'a> {
     pub leg: [Position; 2],
     pub rate: Rate<'a>,
     pub metres: f64,
+    /// Whether it leaves its building elsewhere than at the nearest point.
+    pub has_door: bool,
     /// The sites that it comes within reach of, each with the shares of it at which it enters and leaves their circle.
     pub passed: Vec<(usize, [f64; 2])>,
 }
@@ -30,6 +33,17 @@ impl<'a> Straights<'a> {
         Self { ground, reach, sites: Index::new(sites).for_wide_searches() }
     }
 
+    pub fn drop(
+        &self,
+        from: &Place,
+        door: Option<Position>,
+        to: Position,
+        budget: &Budget,
+    ) -> Result<Option<Straight<'a>>, ImportError> {
+        let straight = self.along(door.map_or_else(|| from.drop_to(to), |door| [door, to]), budget)?;
+        Ok(straight.map(|own| Straight { has_door: door.is_some(), ..own }))
+    }
+
     /// `None` if nothing may be laid there.
     pub fn along(&self, leg: [Position; 2], budget: &Budget) -> Result<Option<Straight<'a>>, ImportError> {
         let Some(rate) = self.ground.rate(leg)? else { return Ok(None) };
@@ -41,6 +55,6 @@ impl<'a> Straights<'a> {
                 near.into_iter().filter_map(|(site, at)| Some((site, Plane::at(at).span(leg, reach)?))),
             );
         }
-        Ok(Some(Straight { leg, rate, metres: earth::metres(leg[0], leg[1]), passed }))
+        Ok(Some(Straight { leg, rate, metres: earth::metres(leg[0], leg[1]), has_door: false, passed }))
     }
 }

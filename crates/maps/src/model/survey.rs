@@ -99,11 +99,10 @@ impl Survey {
         let pieces = graph.add_streets()?;
         let mut crossings = HashMap::default();
         let drops_of = |(site, access): &(&Point, &Access), budget: &Budget| {
-            let legs = access
-                .drops
-                .iter()
-                .filter_map(|&node| Some(site.place.as_ref()?.drop_to(streets.nodes[node])));
-            legs.map(|leg| straights.along(leg, budget)).collect()
+            let drop_to = |&node: &usize| {
+                Some(straights.drop(site.place.as_ref()?, access.door_to(node), streets.nodes[node], budget))
+            };
+            access.drops.iter().filter_map(drop_to).collect()
         };
         for ((vertex, (site, access)), drops) in
             served.iter().enumerate().zip(budget.map_spending(&served, drops_of))

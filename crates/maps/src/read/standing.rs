@@ -24,7 +24,16 @@ impl Standing {
         let may_be_published = || Schema::of(Purpose::Sites, &headings, |_, _| true).is_some();
         let is_answered = hints.serve.iter().any(|own| own.contains('='));
         let has_status = headings.iter().any(|own| has_heading(&OURS.headings.status, own));
-        if !is_answered && (is_osm || (table.is_sheet() && !has_status && !may_be_published())) {
+        if !is_answered && is_osm {
+            let is_gone =
+                |row: &Row| table.fields(row).text(&["building"]).is_some_and(|own| OURS.is_gone(&own));
+            let gone = crate::parallel::in_order(&table.rows, is_gone).enumerate().filter(|own| own.1);
+            let gone = Some(Vec::from_iter(gone.map(|own| own.0))).filter(|rows| !rows.is_empty());
+            return Ok(Self {
+                left: gone.map(|rows| ("buildings that are gone".into(), rows)).into_iter().collect(),
+                ..Self::default()
+            });
+        } else if !is_answered && table.is_sheet() && !has_status && !may_be_published() {
             return Ok(Self::default());
         }
         let is_bound = |heading: &str, _: &str| table.binds(heading);

@@ -8,7 +8,7 @@ use super::points::Point;
 use super::rules::Rules;
 use super::streets::{Foot, Segment, Streets};
 use super::{halves, links};
-use crate::earth::Plane;
+use crate::earth::{Plane, Position};
 use crate::join::{Index, TOUCH_METRES};
 use crate::price::ground::Ground;
 use crate::price::role::Role;
@@ -26,6 +26,8 @@ const SITES_PER_CUT: usize = 1 << 20;
 #[derive(Default)]
 pub struct Access {
     pub drops: Vec<usize>,
+    /// Those of them whose drops do not leave the building at its nearest point, each with where it does.
+    pub doors: Vec<(usize, Position)>,
     /// Where lines enter its circle. Cable from outside passes one of these, and need go no further.
     pub rim: Vec<usize>,
     /// Its rim may still be empty, if the lines all lie inside.
@@ -33,6 +35,10 @@ pub struct Access {
 }
 
 impl Access {
+    pub fn door_to(&self, node: usize) -> Option<Position> {
+        self.doors.iter().find(|own| own.0 == node).map(|own| own.1)
+    }
+
     /// Whether the site is part of the problem.
     pub fn is_some(&self) -> bool {
         self.is_in_reach || !self.drops.is_empty() || !self.rim.is_empty()
@@ -95,6 +101,11 @@ pub fn find<'a>(
     };
     let access = |taps: Taps| Access {
         drops: nodes(&mut taps.drops()),
+        doors: taps
+            .feet
+            .iter()
+            .filter_map(|foot| foot.door.and_then(|door| Some((streets.node_at(foot.spot)?, door))))
+            .collect(),
         rim: nodes(&mut taps.rim.iter().copied()),
         is_in_reach: taps.is_in_reach,
     };
@@ -151,6 +162,7 @@ fn search(
         places,
         neighbours: neighbours.as_ref(),
         may_round: true,
+        from_any_wall: false,
         is_last_resort: false,
         is_as_imported,
     };

@@ -37,7 +37,7 @@ pub fn gaps<'a>(
         let Some(place) = point.wanted().filter(|_| is_passed) else { continue };
         for foot in feet.iter().filter(|foot| streets.way_of(foot.spot.piece).role != Role::ExistingDrop) {
             let mut last: Option<Foot> = None;
-            for [near, far] in built_parts(place.drop_to(foot.spot.at), streets, &places)? {
+            for [near, far] in built_parts(foot.drop_from(place), streets, &places)? {
                 match last {
                     None if near.metres > TOUCH_METRES => gaps.feet.push((number, near)),
                     Some(last) if near.metres > last.metres + TOUCH_METRES => {

@@ -182,7 +182,7 @@ fn homes(at: &Place, drops: Drops, is_wanted: Wanted) -> Result<Homes, Crowded> 
     let cable = nearest(Role::Existing, road.map_or(longest, |road| road.metres.min(longest)))?;
     let all = road.into_iter().chain(cable).chain(drops.own(at, is_wanted)?);
     let any = all.min_by(|one, other| one.metres.total_cmp(&other.metres));
-    if let Some(others) = drops.last_resort().filter(|_| road.is_none()) {
+    if let Some(others) = drops.last_resort(at).filter(|_| road.is_none()) {
         return homes(at, others, is_wanted);
     }
     Ok([road, any].map(|foot| Some(streets.pieces[foot?.spot.piece].part)))

@@ -31,6 +31,14 @@ pub struct Foot {
     pub metres: f64,
     /// Whether the way to it slants round the end of a forbidden barrier.
     pub rounds_barrier: bool,
+    /// Where its drop leaves a building, if not at the nearest point.
+    pub door: Option<Position>,
+}
+
+impl Foot {
+    pub fn drop_from(&self, place: &Place) -> [Position; 2] {
+        self.door.map_or_else(|| place.drop_to(self.spot.at), |door| [door, self.spot.at])
+    }
 }
 
 pub struct Streets {
@@ -221,7 +229,7 @@ impl Streets {
     }
 
     pub fn foot(&self, segment: Segment, (share, metres): (f64, f64)) -> Foot {
-        Foot { spot: self.spot(segment, share), segment, share, metres, rounds_barrier: false }
+        Foot { spot: self.spot(segment, share), segment, share, metres, rounds_barrier: false, door: None }
     }
 
     /// The end of its piece that a spot is at.

@@ -122,11 +122,10 @@ impl<'a> Routes<'a> {
     pub fn polyline(&self, edge: usize) -> Vec<Position> {
         let ends = self.draft.edges[edge].ends;
         let [from, to] = ends.map(|end| self.draft.positions[end]);
-        let from = from.map(|from| self.buildings.start(ends[0] as u32 + 1, [from, to.unwrap_or(from)]));
-        from.into_iter()
-            .chain(self.bends.get(&edge).copied().unwrap_or_default().iter().copied())
-            .chain(to)
-            .collect()
+        let bends = self.bends.get(&edge).copied().unwrap_or_default();
+        let from =
+            from.map(|from| self.buildings.start(ends[0] as u32 + 1, [from, to.unwrap_or(from)], bends));
+        from.into_iter().chain(bends.iter().copied().filter(|&bend| Some(bend) != from)).chain(to).collect()
     }
 
     /// The polylines of the edges that earlier changes took out.

@@ -82,7 +82,7 @@ fn sheets_and_layers_that_are_not_read_are_named() {
             .contains("not read: `Schools`")
     );
     let [_, roads, ..] = files::all();
-    assert!(Town { roads, ..town(files::SITES) }.said().contains("not read: `hydrants`"));
+    assert!(Town { roads, ..town(files::SITES).all_roads() }.said().contains("not read: `hydrants`"));
 }
 
 #[test]

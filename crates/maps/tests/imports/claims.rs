@@ -51,24 +51,89 @@ fn a_schema_does_not_hide_one_of_our_statuses() {
 
 #[test]
 fn a_column_that_was_added_to_a_schema_is_asked_about() {
-    known::fails("a-column-added-to-a-schema-is-not-asked-about", "no question", || {
-        let town = cables(&[json!({"osm_id": 7, "communication": "line", "vaihe": "kesken"})]);
-        assert!(town.import(&gridwise_maps::Budget::unlimited()).is_err(), "no question");
-    });
+    let line = |heading: &str, value: Value| {
+        cables(&[json!({"osm_id": 7, "communication": "line", heading: value})])
+    };
+    assert_refused(line("vaihe", json!("kesken")), "`kesken`");
+    assert_refused(line("phase", json!("kesken")), "`kesken`");
+    answered(line("vaihe", json!("kesken")), &["built vaihe!=kesken"]).plan().assert_costs(100.0);
+    line("location", json!("underground")).plan().assert_costs(0.0);
+    line("communication", json!("construction")).plan().assert_costs(100.0);
+    assert_refused(cables(&[json!({"cm_avct": "E", "cm_typ_imp": 7, "utilisable": "non"})]), "`non`");
+    for published in [
+        json!({"MTFCC": "S1400", "RTTYP": "M"}),
+        json!({"osm_id": 7, "highway": "track", "tracktype": "grade2"}),
+        json!({"osm_id": 7, "fclass": "track", "code": 5142}),
+        json!({"subtype": "road", "class": "unknown", "version": 1}),
+    ] {
+        roads(published.clone(), published.clone()).plan().assert_costs(100.0);
+        let [direct, round] = ["nein", "ja"].map(|value| {
+            let mut own = published.clone();
+            own["erlaubt"] = value.into();
+            own
+        });
+        assert_refused(roads(direct.clone(), round.clone()), "`erlaubt`");
+        answered(roads(direct, round), &["dig erlaubt=ja"]).plan().assert_costs(300.0);
+    }
+    let register = |heading| {
+        town(format!("uprn,lat,lon,logical_status,{heading}\n1,48,9,1,Built\n2,48,9.00134,1,Historic\n"))
+    };
+    assert_refused(register("buildstatus"), "`Historic`");
+    register("building_name").plan().assert_costs(100.0);
+}
+
+#[test]
+fn a_rare_tag_is_no_added_column_unless_tags_have_a_column_of_their_own() {
+    let house = json!({"osm_id": 7, "building": "house"});
+    homes(house.clone(), json!({"osm_id": 8, "building": "yes", "cuisine": "thai"}))
+        .plan()
+        .assert_costs(100.0);
+    assert_refused(
+        homes(house, json!({"osm_id": 8, "building": "yes", "fclass": "building", "purettu": "x"})),
+        "`purettu`",
+    );
+}
+
+#[test]
+fn a_ruin_is_not_served() {
+    homes(json!({"osm_id": 7, "building": "yes"}), json!({"osm_id": 8, "building": "ruins"}))
+        .plan()
+        .assert_costs(50.0);
+}
+
+#[test]
+fn duct_with_none_of_something_is_asked_about() {
+    let duct = |spare| cables(&[json!({"spare_capacity": spare}), json!({"spare_capacity": 12})]);
+    assert_refused(duct(0), "`spare_capacity`");
+    answered(duct(0), &["built spare_capacity!=0"]).plan().assert_costs(100.0);
+    duct(4).plan().assert_costs(0.0);
 }
 
 #[test]
 fn a_class_that_is_neither_known_nor_priced_is_asked_about() {
+    for heading in ["class", "fclass", "highway"] {
+        let classed = || roads(json!({heading: "Vehicle Ferry"}), json!({heading: "Local Road"}));
+        assert_refused(classed(), "`Vehicle Ferry`");
+        answered(classed(), &[&format!("dig {heading}!=Vehicle Ferry")]).plan().assert_costs(300.0);
+        roads(json!({heading: "Local Road"}), json!({heading: "Local Road"})).plan().assert_costs(100.0);
+    }
+    let imposm = |class, kind| json!({"osm_id": 7, "class": class, "type": kind, "z_order": 0, "tags": "{}"});
+    assert_refused(roads(imposm("route", "ferry"), imposm("highway", "track")), "`route`");
+    assert_refused(roads(json!({"highway": "ferry"}), json!({"highway": "track"})), "`ferry`");
+    assert_refused(cables(&[json!({"class": "geplant"})]), "`geplant`");
     let classed = || roads(json!({"class": "Vehicle Ferry"}), json!({"class": "Local Road"}));
-    known::fails("any-class-of-road-is-dug", "no question", || {
-        assert!(classed().import(&gridwise_maps::Budget::unlimited()).is_err(), "no question");
-    });
     answered(classed(), &["dig class=Local Road"]).plan().assert_costs(300.0);
     let tariffs = Some("class,price\nVehicle Ferry,never\nLocal Road,1\ndrop,50");
     Town { tariffs, ..classed() }.plan().assert_costs(300.0);
     assert_refused(roads(json!({"type": "proposed"}), json!({"type": "residential"})), "`proposed`");
     let bbbike = |kind| json!({"osm_id": 7, "type": kind, "oneway": 0, "maxspeed": 30});
     roads(bbbike("proposed"), bbbike("platform")).plan().assert_costs(300.0);
+}
+
+#[test]
+fn a_rare_word_under_source_may_mark_an_exchange() {
+    assert_refused(town("lat,lon,source\n48,9,OLT\n48,9.001,\n48,9.00134,\n"), "`OLT` may mark");
+    town("lat,lon,source\n48,9,survey\n48,9.001,survey\n48,9.00134,\n").plan().assert_costs(100.0);
 }
 
 #[test]

@@ -306,24 +306,46 @@ fn a_site_that_cable_may_pass_through_is_a_plan_by_itself_with_a_reach_too() {
     }
 }
 
-/// A line from the house's south-east corner passes the gap, to any foot from 10 to 27 m east.
-#[test]
-fn a_drop_leaves_a_yard_by_its_only_gap() {
-    let house = area([-5.0, 100.0], [5.0, 110.0], json!({}));
+/// The house is 10 m wide and 100 m from the road. The front wall of its yard is so thick, and has one gap.
+fn yard(obstacles: impl Fn(Town, Vec<Value>) -> Town, [west, east]: [f64; 2], thickness: f64) -> Town {
     let walls = [
-        [[-32.0, 78.0], [6.0, 80.0]],
-        [[10.0, 78.0], [32.0, 80.0]],
+        [[-32.0, 80.0 - thickness], [west, 80.0]],
+        [[east, 80.0 - thickness], [32.0, 80.0]],
         [[-32.0, 78.0], [-30.0, 132.0]],
         [[30.0, 78.0], [32.0, 132.0]],
         [[-32.0, 130.0], [32.0, 132.0]],
     ];
-    let town = Town {
-        roads: lines(&[&[[-2e3, 0.0], [2e3, 0.0]]]),
-        sites: layer([point([0.0, 0.0], json!({})), house]),
-        avoid: Some(layer(walls.map(|[from, to]| area(from, to, json!({}))))),
-        ..Town::default()
-    };
-    known::fails("a-drop-misses-a-narrow-gap", "out of reach", || {
-        assert!(town.plan().found("unreachable").is_empty(), "the house is out of reach");
-    });
+    let town = Town { roads: lines(&[&[[-2e3, 0.0], [2e3, 0.0]]]), ..Town::default() };
+    obstacles(town, walls.map(|[from, to]| area(from, to, json!({"serve": 0}))).into())
+}
+
+#[test]
+fn a_drop_leaves_a_yard_by_its_only_gap() {
+    let house = area([-5.0, 100.0], [5.0, 110.0], json!({"serve": 1}));
+    let sites = [point([0.0, 0.0], json!({"source": 1, "serve": 1})), house];
+    let to_avoid = |town, walls| Town { sites: layer(sites.clone()), avoid: Some(layer(walls)), ..town };
+    let neighbours = |town, walls| Town { sites: layer(sites.iter().cloned().chain(walls)), ..town };
+    // The last two are passages that are in sight only from the middle of the front.
+    for (gap, thickness, most) in [
+        ([6.0, 10.0], 2.0, 128.0),
+        ([-20.0, -16.0], 2.0, 190.0),
+        ([-2.0, 2.0], 2.0, 122.0),
+        ([1.0, 1.7], 40.0, 103.0),
+        ([-0.5, 0.5], 60.0, 102.0),
+    ] {
+        for town in [yard(to_avoid, gap, thickness), yard(neighbours, gap, thickness)] {
+            let plan = town.plan();
+            assert!(
+                plan.found("unreachable").is_empty() && plan.found("through_building").is_empty(),
+                "{gap:?}"
+            );
+            assert!((100.0..most).contains(&plan.cost), "{gap:?} costs {}", plan.cost);
+            // It is drawn as it was priced, here and in a variant.
+            let drop = plan.billed("drop", "metres");
+            assert!((drop - plan.billed("drop", "cost")).abs() < 0.1, "{gap:?}: {drop} m");
+            plan.what_if(json!({"tariff": ["drop=2"]})).assert_costs(plan.cost + drop);
+            Town { existing: Some(plan.geojson.clone()), ..town }.plan().assert_costs(0.0);
+        }
+    }
+    assert_eq!(yard(to_avoid, [6.0, 5.0], 2.0).plan().found("unreachable").len(), 1);
 }

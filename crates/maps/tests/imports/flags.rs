@@ -88,6 +88,7 @@ fn a_geopackage_of_over_2_gib_is_read_where_it_lies() {
     let import = |path| Import {
         roads: vec![Dataset { path, ..dataset(&large) }],
         sites: vec![dataset(files::SITES.as_bytes())],
+        hints: Hints { dig: vec!["all".into()], ..Hints::default() },
         ..Import::default()
     };
     plan(import(Some(&path))).assert_costs(files::METRES);

@@ -9,7 +9,7 @@ use serde_json::json;
 #[test]
 fn every_format_gives_the_same_plan() {
     for roads in files::all() {
-        let plan = Town { roads, sites: files::SITES.into(), ..Town::default() }.plan();
+        let plan = Town { roads, sites: files::SITES.into(), ..Town::default().all_roads() }.plan();
         plan.assert_costs(files::METRES);
         assert_eq!([plan.those("class", "residential").len(), plan.those("class", "Straße").len()], [1, 1]);
     }

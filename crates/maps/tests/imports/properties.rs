@@ -82,7 +82,7 @@ impl Map {
             tariffs: self.has(1).then_some(TARIFFS),
             barriers: self.has(2).then(|| layer([line(&self.river)])),
             avoid: self.has(3).then(|| layer([feature("Polygon", json!([degrees(&self.pond)]), json!({}))])),
-            ..Town::default()
+            ..Town::default().all_roads()
         }
     }
 

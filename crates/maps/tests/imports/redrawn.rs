@@ -103,7 +103,7 @@ fn town(dice: &mut Pcg64Mcg) -> Town {
             transit: dice.random_bool(0.2),
             ..Rules::default()
         },
-        ..Town::default()
+        ..Town::default().all_roads()
     }
 }
 

@@ -115,7 +115,7 @@ fn a_sheet_of_well_known_text_is_a_layer() {
         wkt(&DIRECT),
         wkt(&ROUND)
     );
-    let town = Town { roads: roads.into(), ..block() };
+    let town = Town { roads: roads.into(), ..block().all_roads() };
     Town { tariffs: Some("class,price\nlane,9\npath,1\ndrop,50"), ..town.clone() }.plan().assert_costs(300.0);
     let sheet = |shape: String| format!("WKT,name\n\"{shape}\",a\n").into_bytes();
     for (rings, cost) in

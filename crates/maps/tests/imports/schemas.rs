@@ -78,7 +78,7 @@ fn a_road_is_priced_by_what_its_schema_says() {
         ),
         (flags(json!([{"values": ["is_abandoned"], "between": [0.4, 0.5]}])), 1600.0),
         (flags(json!(r#"[{"values":["is_bri"#)), 1600.0),
-        (json!({"class": "street", "status": "Planned"}), 1600.0),
+        (json!({"class": "residential", "status": "Planned"}), 1600.0),
         (json!({"fclass": "proposed"}), 1600.0),
     ] {
         assert_cost(&town(tags.clone()), cost, &tags);

@@ -14,7 +14,7 @@ fn crossing(shares_a_point: bool, second: Value) -> Town {
         line(&[[300.0, 0.0], [0.0, 400.0]], json!({"class": "track"})),
         line(&[[0.0, -400.0], [0.0, -450.0]], json!({"class": "street"})),
     ];
-    Town { roads: layer(roads), sites: sites(&[[-300.0, 0.0], [0.0, -400.0]]), ..Town::default() }
+    Town { roads: layer(roads), sites: sites(&[[-300.0, 0.0], [0.0, -400.0]]), ..Town::default().all_roads() }
 }
 
 const ACROSS: f64 = 700.0;
@@ -45,7 +45,7 @@ fn an_end_on_a_road_is_joined_and_one_beside_it_only_on_request() {
         ),
         sites: sites(&[[0.0, 0.0], [50.0, 0.0], [100.0, 2000.0]]),
         rules: Rules { snap, drops: 1, ..Rules::default() },
-        ..Town::default()
+        ..Town::default().all_roads()
     };
     town(0.0, 0.0).plan().assert_costs(2100.0);
     town(4.0, 5.0).plan().assert_costs(2100.0);
@@ -76,7 +76,7 @@ fn nothing_new_is_laid_in_an_area_to_avoid_but_existing_cable_is_used_there() {
     let avoid = Some(layer([area([-20.0, 190.0], [20.0, 210.0], json!({}))]));
     let detour = line(&[[-300.0, 0.0], [-300.0, 400.0], [0.0, 400.0]], json!({}));
     let roads = layer([line(&[[-300.0, 0.0], [0.0, 0.0], [0.0, 400.0]], json!({})), detour]);
-    let town = Town { roads, sites: sites(&[[0.0, 0.0], [0.0, 400.0]]), ..Town::default() };
+    let town = Town { roads, sites: sites(&[[0.0, 0.0], [0.0, 400.0]]), ..Town::default().all_roads() };
     town.plan().assert_costs(400.0);
     let town = Town { avoid, ..town };
     town.plan().assert_costs(1000.0);
@@ -97,7 +97,7 @@ fn cable_passes_through_a_point_only_on_request_and_never_through_a_building() {
             roads: roads.clone(),
             sites,
             rules: Rules { longest_drop: 40.0, transit, ..Rules::default() },
-            ..Town::default()
+            ..Town::default().all_roads()
         }
     };
     with(point([100.0, 30.0], json!({})), Rules::default().transit).plan().assert_costs(1090.0);
@@ -118,7 +118,7 @@ fn a_bad_road_is_reported_and_fails_nothing_else() {
         json!(7),
     ];
     let sites = "id,lat,lon,revenue\na,48,9,\na,48,9.001,\ne,9,48,".into();
-    let plan = Town { roads: layer(roads), sites, ..Town::default() }.plan();
+    let plan = Town { roads: layer(roads), sites, ..Town::default().all_roads() }.plan();
     plan.assert_costs(74.6);
     let mut unreadable = plan.found("unreadable");
     unreadable.sort_unstable();
@@ -157,7 +157,7 @@ fn a_drop_across_a_river_is_reported_and_may_have_its_own_price() {
         ]),
         sites: sites(&[[0.0, 20.0], [200.0, -5.0]]),
         barriers: river(json!({"waterway": "river"})),
-        ..Town::default()
+        ..Town::default().all_roads()
     };
     let plan = town.plan();
     plan.assert_costs(225.0);
@@ -187,7 +187,7 @@ fn each_island_with_an_exchange_is_served_from_its_own() {
         site([100.0, 5005.0], 0),
         site([0.0, 10_005.0], 0),
     ];
-    let town = Town { roads, sites: layer(sites), ..Town::default() };
+    let town = Town { roads, sites: layer(sites), ..Town::default().all_roads() };
     let plan = town.plan();
     plan.assert_costs(330.0);
     assert_eq!((plan.those("status", "served").len(), plan.found("unreachable")), (4, vec!["site 5"]));
@@ -216,7 +216,7 @@ fn a_plan_that_may_lie_anywhere_needs_no_edges_inside_the_circles() {
             roads: roads.clone(),
             sites: layer(sites),
             rules: Rules { reach: Some(50.0), ..Rules::default() },
-            ..Town::default()
+            ..Town::default().all_roads()
         };
         town.import(&Budget::unlimited()).unwrap().file.matches("\nE ").count()
     };
@@ -229,7 +229,7 @@ fn with_no_exchange_the_plan_may_lie_on_loose_cable_though_a_road_is_nearer() {
         roads: lines(&[&[[0.0, 0.0], [1000.0, 0.0]]]),
         sites: sites(&[[0.0, 30.0], [1000.0, 30.0]]),
         existing: Some(lines(&[&[[0.0, 70.0], [1000.0, 70.0]]])),
-        ..Town::default()
+        ..Town::default().all_roads()
     };
     let plan = town.plan();
     plan.assert_costs(80.0);
@@ -254,7 +254,7 @@ fn sites_that_a_variant_cuts_off_keep_all_their_roads() {
         let poor = [0.0, 100.0, 200.0].map(|east| point([east, 10.0], json!({"revenue": 100})));
         let rich = [3000.0, 4000.0].map(|east| point([east, 20.0], json!({"revenue": revenue})));
         let (sites, tariffs) = (layer(poor.into_iter().chain(rich)), Some("class,price\ntrack,0.1\n*,1"));
-        let old = Town { roads: roads.clone(), sites, tariffs, ..Town::default() }.plan();
+        let old = Town { roads: roads.clone(), sites, tariffs, ..Town::default().all_roads() }.plan();
         old.assert_costs(480.0);
         old.what_if(json!({"tariff": ["causeway=never"]})).assert_costs(480.0);
     }
@@ -269,7 +269,7 @@ fn to_forbid_a_road_that_the_plan_does_not_use_costs_nothing_though_it_parts_the
         road(&[[500.0, 0.0], [500.0, 60.0]], "lane"),
     ]);
     let (sites, tariffs) = (sites(&[[0.0, 20.0], [1000.0, 20.0]]), Some("class,price\ntrack,0.1\n*,1"));
-    let old = Town { roads, sites, tariffs, ..Town::default() }.plan();
+    let old = Town { roads, sites, tariffs, ..Town::default().all_roads() }.plan();
     old.assert_costs(180.0);
     old.what_if(json!({"tariff": ["lane=never"]})).assert_costs(180.0);
 }
@@ -289,8 +289,13 @@ fn a_street_that_is_drawn_once_for_each_direction_is_one_road() {
                 back.iter().map(|&class| road([to, from], class)).chain([road([from, to], "street")]),
             )
         };
-        Town { roads: layer(streets.map(drawn).concat()), sites: sites(sites_at), rules, ..Town::default() }
-            .plan()
+        Town {
+            roads: layer(streets.map(drawn).concat()),
+            sites: sites(sites_at),
+            rules,
+            ..Town::default().all_roads()
+        }
+        .plan()
     };
     for class in ["street", "footway"] {
         plan(&[class], &[[900.0, 0.0], [1300.0, 0.0]], Rules::default()).assert_costs(400.0);
@@ -305,7 +310,7 @@ fn two_bridges_that_fork_where_two_roads_meet_are_joined_to_them() {
     let bridges = [left, right].map(|end| line(&[fork, end], json!({"bridge": "yes"})));
     let roads = [&[[-300.0, 0.0], fork][..], &[fork, [900.0, 0.0], [900.0, 400.0], right]];
     let roads = layer(roads.map(|road| line(road, json!({}))).into_iter().chain(bridges));
-    let plan = Town { roads, sites: sites(&[[-300.0, 0.0], right]), ..Town::default() }.plan();
+    let plan = Town { roads, sites: sites(&[[-300.0, 0.0], right]), ..Town::default().all_roads() }.plan();
     plan.assert_costs(800.0);
     assert!(plan.found("bridge").is_empty());
 }
@@ -319,7 +324,7 @@ fn a_bridge_that_runs_on_over_a_bend_is_not_joined_to_it() {
         let roads = layer(
             [&road[..], &[[-400.0, 0.0], west]].map(|own| line(own, json!({}))).into_iter().chain(bridges),
         );
-        Town { roads, sites: sites(&[[-400.0, 0.0], road[0]]), ..Town::default() }
+        Town { roads, sites: sites(&[[-400.0, 0.0], road[0]]), ..Town::default().all_roads() }
             .plan()
             .assert_costs(2100.0);
     }
@@ -331,7 +336,7 @@ fn two_bridges_that_leave_a_road_on_either_side_are_joined_to_it() {
     let bridges = [north, south].map(|end| line(&[fork, end], json!({"bridge": "yes"})));
     let roads = [&[[-300.0, 0.0], fork][..], &[fork, [900.0, 0.0], [900.0, 400.0], north]];
     let roads = layer(roads.map(|road| line(road, json!({}))).into_iter().chain(bridges));
-    let plan = Town { roads, sites: sites(&[[-300.0, 0.0], north]), ..Town::default() }.plan();
+    let plan = Town { roads, sites: sites(&[[-300.0, 0.0], north]), ..Town::default().all_roads() }.plan();
     known::fails("forked-bridges-pass-over-their-junction", "it goes round", || {
         assert!(plan.cost < 701.0, "it goes round");
     });
@@ -346,7 +351,9 @@ fn a_road_costs_the_same_when_it_is_cut_where_it_crosses_another() {
         [&[round, &[south, crossing, north]][..], &[round, &[south, crossing], &[crossing, north]]]
             .map(crate::town::lines)
             .map(|roads| {
-                Town { roads, sites: sites(&[[-300.0, 0.0], north]), ..Town::default() }.plan().cost
+                Town { roads, sites: sites(&[[-300.0, 0.0], north]), ..Town::default().all_roads() }
+                    .plan()
+                    .cost
             });
     known::fails("a-cut-beside-another-line-joins-the-two", "the cut joins", || {
         assert!((whole - cut).abs() < 1.0, "the cut joins them");

@@ -106,7 +106,7 @@ fn costs_that_cannot_be_added_are_refused_before_any_are() {
         sites: "lat,lon,revenue\n48,9.005,100\n48,9.025,100".into(),
         tariffs: Some("class,price\nduct,0.000001\nmotorway,1000000000\n*,50"),
         rules: Rules { reach: Some(50.0), ..Rules::default() },
-        ..Town::default()
+        ..Town::default().all_roads()
     };
     assert!(town.fault().contains("too large to add up"));
 }
@@ -211,7 +211,8 @@ fn a_class_is_forbidden_with_its_exceptions_and_repriced_with_a_word_of_them() {
         line(&[[0.0, 0.0], [0.0, -200.0], [100.0, -200.0], [100.0, 0.0]], json!({"class": "main"})),
         line(&[[0.0, -200.0], [0.0, -300.0]], json!({"class": "main"})),
     ]);
-    let old = Town { roads, ..street(json!({}), "class,surface,price\ntrack,asphalt,0.5\n*,,1") }.plan();
+    let old = Town { roads, ..street(json!({}), "class,surface,price\ntrack,asphalt,0.5\n*,,1").all_roads() }
+        .plan();
     assert!(old.what_if(json!({"tariff": ["track=never"]})).billed("track", "metres") == 0.0);
     assert!(old.variant(json!({"tariff": ["track=3"]})).unwrap().words.contains("but for row 2"));
 }

@@ -47,7 +47,7 @@ pub fn random_town(seed: u64, sites: usize) -> Town {
     };
     let existing = dice.random_bool(0.3).then(|| lines(&[&[[0.0, 100.0], [300.0, 100.0]]]));
     let tariffs = Some(if dice.random_bool(0.4) { WITH_FEES } else { TARIFFS });
-    Town { roads: layer(roads), sites, tariffs, existing, rules, ..Town::default() }
+    Town { roads: layer(roads), sites, tariffs, existing, rules, ..Town::default().all_roads() }
 }
 
 fn number(row: &Value, name: &str) -> f64 {

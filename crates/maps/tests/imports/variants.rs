@@ -39,7 +39,7 @@ fn suburb(seed: u64, site: impl Fn(usize, f64) -> serde_json::Value) -> Town {
         existing: Some(layer([line(&[[30.0, 4.0], [170.0, 96.0]], json!({}))])),
         avoid: Some(layer([area([220.0, 120.0], [280.0, 180.0], json!({}))])),
         barriers: Some(layer([line(&[[0.0, 230.0], [300.0, 270.0]], json!({}))])),
-        ..Town::default()
+        ..Town::default().all_roads()
     }
 }
 
@@ -98,7 +98,7 @@ fn block(rules: Rules, revenue: Option<f64>) -> Solved {
     let sites =
         [[100.0, -10.0], [300.0, -10.0], [200.0, 310.0]].into_iter().zip([revenue, revenue, Some(1.0)]);
     let sites = layer(sites.map(|(at, revenue)| point(at, json!({"revenue": revenue}))));
-    Town { roads: layer(sides.chain(spurs)), sites, rules, ..Town::default() }.plan()
+    Town { roads: layer(sides.chain(spurs)), sites, rules, ..Town::default().all_roads() }.plan()
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn a_forced_road_that_lies_wholly_within_reach_serves_the_site() {
         roads: layer(roads.map(|ends| line(&ends, json!({})))),
         sites: layer(sites.map(|(at, revenue)| point(at, json!({"revenue": revenue})))),
         rules: Rules { reach: Some(100.0), ..Rules::default() },
-        ..Town::default()
+        ..Town::default().all_roads()
     };
     let change = json!({"force": [place([915.0, 0.0])], "ban": [place([600.0, 0.0])]});
     town.plan().what_if(change).assert_costs(10_020.0);
@@ -136,7 +136,8 @@ fn an_island_is_still_there_for_an_exchange_that_is_put_on_it() {
     let roads = layer([0.0, 400.0].map(|north| line(&[[0.0, north], [100.0, north]], json!({}))));
     let places = [[0.0, -10.0], [100.0, -10.0], [0.0, 410.0], [100.0, 410.0]];
     let sites = layer(places.into_iter().zip(0..).map(|(at, id)| point(at, json!({"source": id == 0}))));
-    let old = Town { roads, sites, ..Town::default() }.plan().what_if(json!({"tariff": ["drop=1"]}));
+    let old =
+        Town { roads, sites, ..Town::default().all_roads() }.plan().what_if(json!({"tariff": ["drop=1"]}));
     assert_eq!(old.found("island").len(), 1);
     let both = old.what_if(json!({"site": ["3=source"]}));
     both.assert_costs(240.0);
@@ -149,8 +150,12 @@ fn an_island_is_still_there_for_an_exchange_that_is_put_on_it() {
 #[test]
 fn a_site_that_comes_within_reach_unasked_makes_the_difference_unproved() {
     let sites = layer([[0.0, 10.0], [900.0, 10.0], [450.0, 1100.0]].map(|at| point(at, json!({}))));
-    let old = Town { roads: layer([line(&[[0.0, 0.0], [900.0, 0.0]], json!({}))]), sites, ..Town::default() }
-        .plan();
+    let old = Town {
+        roads: layer([line(&[[0.0, 0.0], [900.0, 0.0]], json!({}))]),
+        sites,
+        ..Town::default().all_roads()
+    }
+    .plan();
     let difference = |reach| {
         json!(
             old.what_if(json!({"reach": reach}))
@@ -176,8 +181,13 @@ fn a_new_tariff_leaves_alone_what_has_none() {
     let roads = [("lane", 0.0), ("path", 500.0)]
         .map(|(class, east)| line(&[[east, 0.0], [east + 500.0, 0.0]], json!({"class": class})));
     let sites = layer([[0.0, 10.0], [1000.0, 10.0]].map(|at| point(at, json!({}))));
-    let old =
-        Town { roads: layer(roads), sites, tariffs: Some("class,price\nlane,2"), ..Town::default() }.plan();
+    let old = Town {
+        roads: layer(roads),
+        sites,
+        tariffs: Some("class,price\nlane,2"),
+        ..Town::default().all_roads()
+    }
+    .plan();
     old.assert_costs(2040.0);
     old.what_if(json!({"tariff": ["lane=9"]})).assert_costs(5540.0);
 }
@@ -188,7 +198,7 @@ fn forbidding_the_dearest_class_makes_no_drop_across_it_cheaper() {
         .map(|(class, north)| line(&[[0.0, north], [500.0, north], [600.0, 25.0]], json!({"class": class})));
     let (sites, tariffs) =
         (sites(&[[100.0, 0.0], [100.0, 60.0]]), Some("class,price\nlane,2\nprimary,25\ndrop,1"));
-    let old = Town { roads: layer(roads), sites, tariffs, ..Town::default() }.plan();
+    let old = Town { roads: layer(roads), sites, tariffs, ..Town::default().all_roads() }.plan();
     old.what_if(json!({"tariff": ["primary=never"]})).assert_costs(60.0 * 25.0);
 }
 
@@ -200,7 +210,7 @@ fn a_ring_is_not_forced_all_the_way_round() {
     let forced = |roads: &[&[Metres]]| {
         let sites = sites(&[[100.0, -10.0], [300.0, 310.0], [100.0, 310.0]]);
         let rules = Rules { drops: 1, ..Rules::default() };
-        Town { roads: lines(roads), sites, rules, ..Town::default() }
+        Town { roads: lines(roads), sites, rules, ..Town::default().all_roads() }
             .plan()
             .what_if(json!({"force": [place([400.0, 150.0])]}))
     };
@@ -220,7 +230,8 @@ fn no_saving_is_proved_of_a_change_that_cannot_save() {
         line(&[[0.0, 0.0], [1000.0, 0.0]], json!({"class": "street"})),
         line(&[[1000.0, 0.0], [1000.0, 290.0], [0.0, 290.0]], json!({"class": "track"})),
     ]);
-    let old = Town { roads, sites: sites(&[[0.0, -10.0], [0.0, 300.0]]), ..Town::default() }.plan();
+    let old =
+        Town { roads, sites: sites(&[[0.0, -10.0], [0.0, 300.0]]), ..Town::default().all_roads() }.plan();
     let dearer = old.what_if(json!({"tariff": ["drop=2"]}));
     let closed = dearer.what_if(json!({"tariff": ["track=never"]}));
     closed.assert_costs(620.0);
@@ -239,7 +250,8 @@ fn no_saving_is_proved_between_two_variants_that_go_opposite_ways() {
         line(&[[0.0, 0.0], [1000.0, 0.0]], json!({"class": "street"})),
         line(&[[1000.0, 0.0], [1000.0, 290.0], [0.0, 290.0]], json!({"class": "track"})),
     ]);
-    let old = Town { roads, sites: sites(&[[0.0, -10.0], [0.0, 300.0]]), ..Town::default() }.plan();
+    let old =
+        Town { roads, sites: sites(&[[0.0, -10.0], [0.0, 300.0]]), ..Town::default().all_roads() }.plan();
     let [closed, cheaper, dearer] =
         ["track=never", "track=0.5", "track=2"].map(|tariff| old.what_if(json!({"tariff": [tariff]})));
     assert_eq!(difference(&cheaper, &closed)["proved"], false);
@@ -251,7 +263,7 @@ fn no_saving_is_proved_between_two_variants_that_go_opposite_ways() {
 fn a_road_is_one_road_again_once_its_side_road_is_forbidden() {
     let street = line(&[[0.0, 0.0], [500.0, 0.0], [500.0, 80.0], [0.0, 80.0]], json!({"class": "street"}));
     let roads = layer([street, line(&[[500.0, 0.0], [600.0, 0.0]], json!({"class": "track"}))]);
-    let town = Town { roads, sites: sites(&[[0.0, 90.0], [0.0, 30.0]]), ..Town::default() };
+    let town = Town { roads, sites: sites(&[[0.0, 90.0], [0.0, 30.0]]), ..Town::default().all_roads() };
     let anew = Town { tariffs: Some("class,price\ntrack,never\n*,1"), ..town.clone() }.plan();
     town.plan().what_if(json!({"tariff": ["track=never"]})).assert_costs(anew.cost);
 }
@@ -278,7 +290,8 @@ fn an_edit_by_hand_is_not_undone_and_is_no_part_of_a_proved_difference() {
 fn a_site_whose_id_has_an_equals_sign_is_moved() {
     let sites =
         layer([point([0.0, 10.0], json!({})), point([900.0, 10.0], json!({"id": "Qg==", "revenue": 50}))]);
-    let old = Town { roads: lines(&[&[[0.0, 0.0], [900.0, 0.0]]]), sites, ..Town::default() }.plan();
+    let old =
+        Town { roads: lines(&[&[[0.0, 0.0], [900.0, 0.0]]]), sites, ..Town::default().all_roads() }.plan();
     old.what_if(json!({"site": [format!("Qg==@{}", place([500.0, 10.0]))]})).assert_costs(60.0);
 }
 
@@ -287,7 +300,9 @@ fn no_difference_is_proved_from_a_file_whose_drops_were_found_by_other_rules() {
     let sites = sites(&[[0.0, 0.0], [100.0, 300.0], [110.0, 200.0]]);
     let rules = Rules { reach: Some(50.0), ..Rules::default() };
     let file =
-        Town { roads: lines(&[&[[0.0, 0.0], [900.0, 0.0]]]), sites, rules, ..Town::default() }.plan().file;
+        Town { roads: lines(&[&[[0.0, 0.0], [900.0, 0.0]]]), sites, rules, ..Town::default().all_roads() }
+            .plan()
+            .file;
     let proved = |file: String| {
         let old = Solved::new(file);
         let new = old.what_if(json!({"tariff": ["drop=0.9"]}));
@@ -322,7 +337,7 @@ fn forbidding_what_lies_beyond_a_crossing_does_not_join_a_bridge_to_the_road_ben
             roads: roads.clone(),
             sites: sites.clone(),
             tariffs: Some(tariffs),
-            ..Town::default()
+            ..Town::default().all_roads()
         };
         let original = town("class,price\ndrop,100\n*,1").plan();
         original.assert_costs(1000.0);
@@ -396,7 +411,8 @@ fn all_of_a_cable_is_banned_or_forced_by_its_course() {
 fn terms_that_are_edited_by_hand_reach_all_sites_at_one_place() {
     let flats = [1, 3].map(|revenue| point([900.0, 10.0], json!({"revenue": revenue})));
     let sites = layer([point([0.0, 0.0], json!({"source": 1}))].into_iter().chain(flats));
-    let old = Town { roads: lines(&[&[[0.0, 0.0], [900.0, 0.0]]]), sites, ..Town::default() }.plan();
+    let old =
+        Town { roads: lines(&[&[[0.0, 0.0], [900.0, 0.0]]]), sites, ..Town::default().all_roads() }.plan();
     let edited = |terms: &str| Solved::new(old.file.replace("\nTP 2 4\n", &format!("\n{terms}\n")));
     for (prize, class) in [(0.0, "revenue forgone"), (10.0, "revenue forgone"), (2000.0, "revenue won")] {
         let plan = edited(&format!("TP 2 {prize}"));
@@ -417,7 +433,7 @@ fn the_bill_adds_up_with_a_forced_cable_that_leads_nowhere() {
             sites: sites(&[[0.0, 0.0], [900.0, 0.0]]),
             existing: Some(lines(&[&[[400.0, 0.0], [400.0, 300.0]]])),
             tariffs: Some(tariffs),
-            ..Town::default()
+            ..Town::default().all_roads()
         };
         let plan = town.plan().what_if(json!({"force": [place([400.0, 200.0])]}));
         plan.assert_costs(cost);

@@ -145,6 +145,14 @@ impl Values {
         self.all().any(|own| OURS.is_unbuilt(own))
     }
 
+    /// Whether it counts something, of which some feature has none.
+    pub fn count_to_nought(&self) -> bool {
+        let numbers = || self.all().map(|own| own.parse::<f64>().ok().filter(|own| own.fract() == 0.0));
+        self.counts.len() < self.filled.max(FEW)
+            && numbers().all(|own| own.is_some())
+            && numbers().any(|own| own == Some(0.0))
+    }
+
     /// Whether it has few values that are no measurements or ids. Where that is in doubt it has, since a question costs little.
     pub fn are_kinds(&self, heading: &str, features: usize, today: Day) -> bool {
         let (count, is_unique) = (self.counts.len(), self.counts.len() == self.filled);

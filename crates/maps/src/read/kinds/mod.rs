@@ -7,10 +7,12 @@ mod answers;
 mod census;
 mod question;
 mod reading;
+mod roles;
 mod sieve;
 
 pub use answers::check_used;
 pub use census::with_folders;
 pub use question::{in_words, of_tariffs};
 pub use reading::is_about_works;
-pub use sieve::{Saying, Setting, Sieve, Status};
+pub use roles::Setting;
+pub use sieve::{Saying, Sieve, Status};

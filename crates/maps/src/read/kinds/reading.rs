@@ -9,7 +9,7 @@ use crate::read::table::yes_or_no;
 use crate::read::word::bare;
 
 /// OpenStreetMap puts a status before one of these, as in `disused:power`.
-const CABLE_KEYS: [&str; 5] = ["communication", "telecom", "power", "man_made", "cable"];
+pub const CABLE_KEYS: [&str; 5] = ["communication", "telecom", "power", "man_made", "cable"];
 
 #[derive(Clone, Copy)]
 pub enum Role {
@@ -24,6 +24,8 @@ pub enum Role {
     Unbuilt,
     /// It holds kinds of lines, and a status may stand for one.
     Class,
+    /// The same, but some are words that nothing knows.
+    OwnClass,
     /// A name, a remark or a folder, which may mention a status.
     Label,
     Unread,
@@ -122,8 +124,8 @@ impl Reading<'_> {
         };
         match self.role {
             Role::Published(column) => match column.keeps(value) {
-                Some(true) => Says::Nothing,
-                Some(false) => Says::NotThere,
+                Some(true) if !OURS.is_gone(value) => Says::Nothing,
+                Some(_) => Says::NotThere,
                 None => Says::Unknown,
             },
             _ if value.is_empty() => self.blank,
@@ -144,10 +146,12 @@ impl Reading<'_> {
                 (_, Some(When::ToCome)) if matches!(self.role, Role::Ended) => Says::Nothing,
                 _ => Says::Unknown,
             },
-            Role::Class => {
+            Role::Class | Role::OwnClass => {
                 worst(&|item| match OURS.is_unbuilt(item) && status(item, purpose) == Says::NotThere {
-                    false if item != "no" || purpose != Purpose::Roads => Says::Nothing,
-                    _ => Says::NotThere,
+                    true => Says::NotThere,
+                    false if item == "no" && purpose == Purpose::Roads => Says::NotThere,
+                    false if matches!(self.role, Role::OwnClass) => Says::Unknown,
+                    false => Says::Nothing,
                 })
             }
             Role::Label if OURS.mentions_unbuilt(value) => Says::Unknown,

@@ -1,18 +1,17 @@
 //! Decides once how each of a layer's columns is read, and then which features are there.
 
 use super::answers::{self, ALL, Answer};
-use super::census::{Census, FOLDER, Values, kind};
+use super::census::{Census, FOLDER, kind};
 use super::question;
 use super::reading::{Reading, Role, Says, flag};
+use super::roles::{self, Setting};
 use crate::error::{first_few, quote};
 use crate::read::dates::Day;
-use crate::read::gis::{Fields, Purpose, RAILS, WATERS};
+use crate::read::gis::{Fields, Purpose};
 use crate::read::ledger::Account;
-use crate::read::schema::{Column, OURS, Schema, has_heading};
-use crate::read::sheet::columns::{NAME, REMARKS};
+use crate::read::schema::{Column, OURS, Schema};
 use crate::read::sheet::renames::STATUS;
-use crate::read::table::Hints;
-use crate::read::word::{CLASS, HIGHWAY};
+use crate::read::word::HIGHWAY;
 use crate::{Budget, ImportError};
 
 /// An attribute, and its value.
@@ -24,33 +23,6 @@ pub enum Status {
     Absent(Vec<Saying>),
     /// It counts as there, though this may mean otherwise.
     Assumed(Saying),
-}
-
-/// What a layer is read for, and with.
-#[derive(Clone, Copy)]
-pub struct Setting<'a> {
-    pub purpose: Purpose,
-    pub hints: &'a Hints,
-    pub account: Account<'a>,
-    /// Whether something else reads this value of this column, as a tariff does.
-    pub is_read: &'a (dyn Fn(&str, &str) -> bool + Sync),
-    /// Whether its columns are a planner's notes on a plan.
-    pub is_of_notes: bool,
-    /// Whether it is taken row for row, unless its schema is known or the user says otherwise.
-    pub is_own_list: bool,
-    /// Whether the user has already said which features count, in some other way.
-    pub is_chosen: bool,
-}
-
-impl<'a> Setting<'a> {
-    pub fn new(
-        purpose: Purpose,
-        hints: &'a Hints,
-        account: Account<'a>,
-        is_read: &'a (dyn Fn(&str, &str) -> bool + Sync),
-    ) -> Self {
-        Self { purpose, hints, account, is_read, is_of_notes: false, is_own_list: false, is_chosen: false }
-    }
 }
 
 pub struct Sieve<'a> {
@@ -108,9 +80,10 @@ impl<'a> Sieve<'a> {
             let Some(values) = census.columns.get(&own.heading) else { return false };
             let all = values.all().chain((values.filled < census.features).then_some(""));
             let mut unknown = all.filter(|value| own.says(value, purpose, today) == Says::Unknown);
-            let is_free = sieve.schema.is_some_and(|schema| schema.has_free_tags)
-                && (purpose, &*own.heading) != (Purpose::Cables, STATUS)
-                && !matches!(own.role, Role::Published(_));
+            let is_free = sieve.schema.is_some_and(|schema| {
+                schema.has_free_tags && !roles::is_added(&own.heading, &census, schema, purpose)
+            }) && (purpose, &*own.heading) != (Purpose::Cables, STATUS)
+                && !matches!(own.role, Role::Published(_) | Role::Unread | Role::OwnClass);
             let is_settled = sieve.is_answered || takes_all || is_free;
             unknown.any(|value| !is_settled || own.insists(value)) || clashes.contains(&&*own.heading)
         };
@@ -147,11 +120,11 @@ impl<'a> Sieve<'a> {
         for (heading, values) in &census.columns {
             let role = match named {
                 Some(own) if own == heading => Some(Role::of_works(heading).unwrap_or(Role::Status)),
-                _ => self.role(heading, values, census.features, setting),
+                _ => roles::of(heading, census, self.schema, setting, self.today),
             };
             // The code 1 of a status is not the 1 under `abandoned`.
             let takes_bare = |value: &str| match role {
-                Some(Role::Status | Role::Class) => value != ALL,
+                Some(Role::Status | Role::Class | Role::OwnClass) => value != ALL,
                 Some(Role::Done | Role::Ended | Role::Unbuilt) => named.is_some() || flag(value).is_none(),
                 _ => heading == FOLDER,
             };
@@ -196,58 +169,6 @@ impl<'a> Sieve<'a> {
                     blank: Says::Nothing,
                 });
             }
-        }
-    }
-
-    /// `None` for a column that says nothing of what is there.
-    fn role(&self, heading: &str, values: &Values, features: usize, setting: Setting) -> Option<Role> {
-        let (purpose, ours) = (self.purpose, &OURS.headings);
-        let (is_cable, are_kinds) =
-            (purpose == Purpose::Cables, values.are_kinds(heading, features, self.today));
-        if let Some(column) = self.schema.and_then(|own| own.column(heading)) {
-            return Some(Role::Published(column));
-        } else if has_heading(&ours.status, heading) {
-            return Some(Role::Status);
-        }
-        // A schema does not account for a column that it does not describe, and that has one of our statuses.
-        let is_accounted_for =
-            self.schema.is_some_and(|own| !values.has_unbuilt() || (own.has_free_tags && !is_cable));
-        match Role::of_works(heading).filter(|_| is_cable) {
-            // A `status_date` is none, and a schema's `phase` is its own.
-            Some(Role::Status) if !are_kinds || is_accounted_for => return None,
-            Some(role) => return Some(role),
-            None => {}
-        }
-        let unread = || (!is_accounted_for && are_kinds).then_some(Role::Unread);
-        let is_read = |value: &str| (setting.is_read)(heading, value);
-        let is_mentioned = || values.all().any(|own| OURS.mentions_unbuilt(own));
-        let is_of_ends =
-            || ours.end_levels.iter().chain(&ours.end_nodes).any(|own| has_heading(own, heading));
-        match heading {
-            FOLDER if values.counts.len() == 1 && values.filled == features => Some(Role::Label),
-            FOLDER => unread().or(Some(Role::Label)),
-            _ if heading == NAME[0] => is_cable.then_some(Role::Label),
-            // A remark may mention anything.
-            _ if REMARKS.contains(&heading) => {
-                let is_stated =
-                    |own: &str| own.split(['\n', ';', ',', ':', '=']).any(|own| OURS.is_unbuilt(own));
-                (is_cable && values.all().any(is_stated)).then_some(Role::Label)
-            }
-            _ if purpose != Purpose::Sites && CLASS.contains(&heading) => {
-                // A road's `class` of `planned` is a route that the planner has drawn.
-                let role = (is_cable || CLASS[1..3].contains(&heading)).then_some(Role::Class);
-                let is_known =
-                    |own: &str| is_read(own) || is_a_known_class(own) || (is_cable && OURS.is_unbuilt(own));
-                let is_ours =
-                    CLASS[..3].contains(&heading) || values.all().flat_map(Fields::items).all(is_known);
-                if is_ours || (is_cable && is_mentioned() && !are_kinds) { role } else { unread().or(role) }
-            }
-            // As a plan has it.
-            "kind" if is_cable && values.all().all(|own| own == "cable") => None,
-            "layer" if values.all().flat_map(Fields::items).all(|own| own.parse::<f64>().is_ok()) => None,
-            _ if has_heading(&ours.plain, heading) || has_heading(ours.of(purpose), heading) => None,
-            _ if purpose == Purpose::Roads && is_of_ends() => None,
-            _ => unread().filter(|_| !values.all().all(is_read) && !setting.hints.columns.names(heading)),
         }
     }
 
@@ -298,7 +219,8 @@ impl<'a> Sieve<'a> {
             return Status::Absent(against);
         }
         let is_doubt = |own: &&(&Reading, String, Says)| {
-            own.2 == Says::Unknown && (!matches!(own.0.role, Role::Unread) || OURS.mentions_unbuilt(&own.1))
+            own.2 == Says::Unknown
+                && (!matches!(own.0.role, Role::Unread | Role::OwnClass) || OURS.mentions_unbuilt(&own.1))
         };
         let lacking = || {
             let status = self.readings.iter().find(|own| own.heading == STATUS && !is_vouched_for)?;
@@ -338,7 +260,10 @@ impl<'a> Sieve<'a> {
         };
         let is_read = |own: &&Reading| {
             own.answer.is_some()
-                || !matches!(own.role, Role::Unread | Role::Label | Role::Class | Role::Published(_))
+                || !matches!(
+                    own.role,
+                    Role::Unread | Role::Label | Role::Class | Role::OwnClass | Role::Published(_)
+                )
         };
         let read = first_few(self.readings.iter().filter(is_read).filter_map(words));
         match (self.purpose, read.is_empty()) {
@@ -352,12 +277,4 @@ impl<'a> Sieve<'a> {
             _ => {}
         }
     }
-}
-
-fn is_a_known_class(text: &str) -> bool {
-    let classes = &OURS.classes;
-    classes.is_road(text)
-        || classes.is_cable(text)
-        || classes.is_other(text)
-        || RAILS.iter().chain(WATERS).any(|own| own.eq_ignore_ascii_case(text))
 }

@@ -113,6 +113,10 @@ impl Ours {
         lists.into_iter().find(|(list, _)| list.contains(&word)).map(|(_, state)| state)
     }
 
+    pub fn is_gone(&self, text: &str) -> bool {
+        self.state(text) == Some(State::Gone)
+    }
+
     pub fn is_unbuilt(&self, text: &str) -> bool {
         self.state(text).is_some_and(|state| state != State::Built)
     }

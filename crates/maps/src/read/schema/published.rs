@@ -39,6 +39,8 @@ pub struct Schema {
     /// A layer has all the headings of one of these sets. `HEADING=VALUE` asks for some feature with that value, and
     /// `A|B` for either heading.
     known_by: Vec<Vec<String>>,
+    /// The publisher's other headings, which say nothing of what is there. Schemas of one name share them.
+    others: Vec<String>,
     /// Whether its headings are anybody's words, so that a `status` may be about anything.
     pub has_free_tags: bool,
     /// Whether it is only known not to be a planner's own list.
@@ -86,6 +88,12 @@ impl Schema {
         };
         let mut all = ALL.iter().filter(|own| own.of.iter().any(|own| own == topic));
         all.find(|own| own.known_by.iter().any(|signs| signs.iter().all(has)))
+    }
+
+    /// Whether the publisher has this heading, so that it is no column that somebody has added.
+    pub fn lists(&self, heading: &str) -> bool {
+        let mut namesakes = ALL.iter().filter(|own| own.name == self.name);
+        self.column(heading).is_some() || namesakes.any(|own| has_heading(&own.others, heading))
     }
 
     pub fn column(&self, heading: &str) -> Option<&Column> {

@@ -1,5 +1,6 @@
 //! The spots that a site's straight drops lead to. What is allowed is decided first, and only then are the nearest kept.
 
+mod doors;
 mod slanting;
 
 use super::chains::Tracing;
@@ -38,6 +39,8 @@ pub struct Drops<'a> {
     pub neighbours: Option<&'a Neighbours<'a>>,
     /// Whether a drop may slant round the end of a forbidden barrier.
     pub may_round: bool,
+    /// Whether a drop may leave a building anywhere, and not only where that is nearest to its foot.
+    pub from_any_wall: bool,
     /// Whether it may cross a forbidden main road that the tariffs have no price for.
     pub is_last_resort: bool,
     /// Whether to look at the sites as an import does, for which none [stays](Point::stays).
@@ -51,7 +54,7 @@ impl Drops<'_> {
     /// Nearest first.
     pub fn all(self, at: &Place, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
         let (mut feet, new_ones) = (self.own(at, is_wanted)?, self.new_ones(at, is_wanted)?);
-        if let Some(others) = self.last_resort().filter(|_| new_ones.is_empty()) {
+        if let Some(others) = self.last_resort(at).filter(|_| new_ones.is_empty()) {
             return others.all(at, is_wanted);
         }
         feet.extend(new_ones);
@@ -68,9 +71,13 @@ impl Drops<'_> {
     }
 
     /// For a site that has none of these drops.
-    pub fn last_resort(self) -> Option<Self> {
-        (!self.is_last_resort && self.ground.barriers.has_roads())
-            .then_some(Self { is_last_resort: true, ..self })
+    pub fn last_resort(self, at: &Place) -> Option<Self> {
+        let may_cross = !self.is_last_resort && self.ground.barriers.has_roads();
+        self.by_any_wall(at).or(may_cross.then_some(Self {
+            is_last_resort: true,
+            from_any_wall: false,
+            ..self
+        }))
     }
 
     pub fn through_buildings(self) -> Self {
@@ -78,7 +85,7 @@ impl Drops<'_> {
     }
 
     pub fn crosses_a_building(self, at: &Place, foot: Foot) -> Result<bool, Crowded> {
-        self.neighbours.map_or(Ok(false), |all| all.block(at, at.drop_to(foot.spot.at)))
+        self.neighbours.map_or(Ok(false), |all| all.block(at, foot.drop_from(at)))
     }
 
     fn allows(self, at: &Place, foot: Foot) -> Result<bool, Crowded> {
@@ -86,7 +93,7 @@ impl Drops<'_> {
     }
 
     fn ground_allows(self, at: &Place, foot: Foot) -> Result<bool, Crowded> {
-        let rate = self.ground.rate(at.drop_to(foot.spot.at))?;
+        let rate = self.ground.rate(foot.drop_from(at))?;
         Ok(rate.is_some_and(|rate| self.is_last_resort || !rate.is_last_resort))
     }
 
@@ -100,11 +107,14 @@ impl Drops<'_> {
         let Some(most) = shortest.map(|foot| longest.min(foot.metres + SPARE_METRES)) else {
             return Ok(Vec::new());
         };
-        match self.within(at, most, is_wanted)? {
-            // A house in a closed yard is still to be served.
-            feet if feet.is_empty() && self.neighbours.is_some() => open.within(at, most, is_wanted),
-            feet => Ok(feet),
+        let mut feet = self.within(at, most, is_wanted)?;
+        // A house in a closed yard is still to be served.
+        for others in self.by_any_wall(at).into_iter().chain([open]).filter(|_| self.neighbours.is_some()) {
+            if feet.is_empty() {
+                feet = others.within(at, most, is_wanted)?;
+            }
         }
+        Ok(feet)
     }
 
     fn within(self, at: &Place, most: f64, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
@@ -163,8 +173,7 @@ impl Drops<'_> {
             return Ok(kept);
         }
         for foot in self.nearest(at, Role::Existing, most, usize::MAX, is_wanted)? {
-            let cost =
-                self.ground.rate(at.drop_to(foot.spot.at))?.map_or(0.0, |rate| rate.price * foot.metres);
+            let cost = self.ground.rate(foot.drop_from(at))?.map_or(0.0, |rate| rate.price * foot.metres);
             let (count, least) =
                 clusters.entry(self.streets.pieces[foot.spot.piece].cluster).or_insert((0, cost));
             if *count < self.rules.drops || cost < *least || self.rules.reach.is_some() {
@@ -214,7 +223,7 @@ impl Drops<'_> {
     ) -> Result<Option<Foot>, Crowded> {
         let is_outside = |corner| self.ground.areas.surround(corner).map(|is_inside| !is_inside);
         if !self.streets.has(role)
-            || at.corners().map(is_outside).find(|own| !matches!(own, Ok(false))).transpose()?.is_none()
+            || self.starts(at).map(is_outside).find(|own| !matches!(own, Ok(false))).transpose()?.is_none()
         {
             return Ok(None);
         }
@@ -262,8 +271,8 @@ impl Drops<'_> {
             if !is_sequel {
                 if !self.allows(at, foot)? {
                     // The end of a barrier may only be where it was no longer drawn, so that is a last resort.
-                    let rounds_barrier = !self.ground_allows(at, foot)?
-                        && !self.ground.areas.blocks(at.drop_to(foot.spot.at))?;
+                    let rounds_barrier =
+                        !self.ground_allows(at, foot)? && !self.ground.areas.blocks(foot.drop_from(at))?;
                     if (!rounds_barrier || (self.may_round && chosen.is_empty()))
                         && let Some(other) = self.aslant(at, foot, most)?.filter(|other| other.metres <= most)
                     {

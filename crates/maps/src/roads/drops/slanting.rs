@@ -37,12 +37,12 @@ impl Drops<'_> {
                 return Ok(Some(other));
             }
         }
-        Ok(None)
+        if self.from_any_wall { self.by_a_door(at, foot, span) } else { Ok(None) }
     }
 
-    /// Whether obstacles within so many metres hide all that lies beyond, from each corner and from the middle of each wall.
+    /// Whether obstacles within so many metres hide all that lies beyond, from wherever a drop may start.
     pub(super) fn is_enclosed(self, at: &Place, metres: f64) -> Result<bool, Crowded> {
-        for from in at.corners().chain(at.sides().map(|wall| earth::between(wall, 0.5))) {
+        for from in self.starts(at).chain(at.sides().map(|wall| earth::between(wall, 0.5))) {
             let plane = Plane::at(from);
             let round = [[-1.0, -1.0], [1.0, -1.0], [1.0, 1.0], [-1.0, 1.0]]
                 .map(|corner| plane.position(geo::Coord::from(corner) * metres * FRAC_1_SQRT_2));
