@@ -9,8 +9,6 @@ use crate::error::quote;
 
 /// A yes in Portuguese, and the initials of several registers.
 const YES_OR_ORIGIN: &str = "sim";
-/// One word in at most one row of so many, beside blanks, is a mark.
-const RARE: usize = 3;
 
 /// Whether the column has marks. Fails if a cell can only have been meant for one and is none, or a 1 is one of several codes.
 pub fn are_marked(table: &Table) -> Result<bool, ImportError> {
@@ -30,21 +28,13 @@ pub fn are_marked(table: &Table) -> Result<bool, ImportError> {
                 || ["exchange", SOURCE[0]].iter().any(|own| text.eq_ignore_ascii_case(own))
         }
     };
-    // An origin is seldom given for just a few rows of a planner's own sheet.
-    let filled = cells().count();
-    let is_sparse = table.is_sheet() && !table.has_heading("osm_id") && RARE * filled <= table.rows.len();
-    let is_rare = is_sparse && cells().zip(cells().skip(1)).all(|(one, next)| one.text == next.text);
-    let singles_out = |text: &str| is_rare && number(text).is_none();
     let (doubt, advice) = match (has(true), has(false)) {
         (true, _) if cells().any(|cell| number(cell.text) == Some(1.0)) => {
             (code, "is a code, and so may 1 be. Write yes")
         }
         (true, _) => (None, ""),
         (false, true) => (words().next(), "may mark an exchange. Write 1"),
-        (false, false) => (
-            words().find(|cell| is_mark(cell.text) || singles_out(cell.text)),
-            "may mark an exchange. Write 1",
-        ),
+        (false, false) => (words().find(|cell| is_mark(cell.text)), "may mark an exchange. Write 1"),
     };
     if let Some(cell) = doubt {
         return Err(cell.fault(&format!(

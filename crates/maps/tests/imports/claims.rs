@@ -131,12 +131,6 @@ fn a_class_that_is_neither_known_nor_priced_is_asked_about() {
 }
 
 #[test]
-fn a_rare_word_under_source_may_mark_an_exchange() {
-    assert_refused(town("lat,lon,source\n48,9,OLT\n48,9.001,\n48,9.00134,\n"), "`OLT` may mark");
-    town("lat,lon,source\n48,9,survey\n48,9.001,survey\n48,9.00134,\n").plan().assert_costs(100.0);
-}
-
-#[test]
 fn a_year_is_a_date() {
     let spans = || cables(&[json!({"rfs_year": 2095}), json!({"rfs_year": 2015})]);
     assert_refused(spans(), "`2095`");
