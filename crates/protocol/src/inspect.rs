@@ -97,6 +97,8 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
             Body::Verdict(..)
             | Body::WantVerdict(_)
             | Body::WantTree(..)
+            | Body::WantPatch(_)
+            | Body::Patched(_)
             | Body::Keep(_)
             | Body::Vote(_)
             | Body::Acknowledged(..),
@@ -120,7 +122,8 @@ pub fn outline(bytes: &[u8]) -> Option<String> {
         Body::WantSolution(_) => "wants the solution".into(),
         Body::Gossip(batch) => format!("gossip: {}", list(batch.iter().map(gossip).collect())),
         Body::Verdict(_, verdict) => format!("verdict {}", mark(verdict.mark())),
-        Body::WantVerdict(_) | Body::WantTree(..) => "wants the verdict".into(),
+        Body::Patched(patched) => format!("patched verdict {}", mark(patched.verdict.mark())),
+        Body::WantVerdict(_) | Body::WantTree(..) | Body::WantPatch(_) => "wants the verdict".into(),
         Body::Keep(keep) => {
             format!("{} {}", if keep.read { "read, and store" } else { "store" }, mark(keep.mark))
         }

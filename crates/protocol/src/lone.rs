@@ -46,7 +46,7 @@ impl Found {
 
     /// If not, its bound and its ledgers count in other units.
     pub fn is_priced_as_in(&self, instance: &dyn Instance) -> bool {
-        self.0.solutions().all(|tree| instance.cost_of(&tree.bytes) == Some(tree.cost))
+        self.0.is_priced_as_in(instance)
     }
 
     /// A checkpoint of these findings, and of a draft.

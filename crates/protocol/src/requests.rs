@@ -45,13 +45,14 @@ enum Task {
 impl From<Request> for Task {
     fn from(request: Request) -> Self {
         let change = |job, kind| Self::Change(Box::new(Change::new(job, kind)));
+        let hashed = |spec: Spec, file, outcome| change(spec.id(), Kind::Submit { spec, file, outcome });
         let submit = |ticket, options, file: crate::Bytes, outcome| {
-            let spec = Spec { ticket, options, file: BlobId::of(&file) };
-            change(spec.id(), Kind::Submit { spec, file, outcome })
+            hashed(Spec { ticket, options, file: BlobId::of(&file) }, file, outcome)
         };
         match request {
             Request::Ticket => Self::Ticket,
             Request::Submit { ticket, options, file } => submit(ticket, options, file, None),
+            Request::SubmitHashed(spec, file) => hashed(*spec, file, None),
             Request::Restore { ticket, options, file, outcome } => {
                 submit(ticket, options, file, Some(outcome))
             }

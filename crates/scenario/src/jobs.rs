@@ -176,6 +176,7 @@ impl Tree {
             tile_us: self.tile_us,
             output_bytes: 0,
             widest: 0,
+            flips: 0,
         };
         let mut file = tree.to_string();
         Synthetic::parse(file.as_bytes())?;

@@ -37,6 +37,8 @@ pub enum Flaw {
     BatchesEndEarly,
     /// Rule 3: a block is used once its last chunk has come, whatever its hash.
     BlocksEndEarly,
+    /// Rule 2: a large job's tree is put together wrongly, and taken on its sender's word all the same.
+    PatchesDropAByte,
     /// Rule 11: the outputs of a job's tasks stay when it is forgotten.
     OutputsOutliveForget,
     /// Rule 3: a window of a map is listed without the cells from which its neighbours' subtrees come.

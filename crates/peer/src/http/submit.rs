@@ -26,7 +26,9 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_ENCODING;
 use axum::{Extension, Json};
 use http_body_util::BodyExt;
-use protocol::{BlobId, Bytes, JobOptions, JobView, MAX_PACKED_BYTES, Needs, Request, Spec, Status, Ticket};
+use protocol::{
+    BlobId, Bytes, JobOptions, JobView, MAX_PACKED_BYTES, Needs, Reply, Request, Spec, Status, Ticket,
+};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -35,6 +37,9 @@ use tokio::time::{Instant, timeout_at};
 /// An upload may stall for this long, and must keep up this rate. Being ahead of it earns no more than that.
 const STALL: Duration = Duration::from_secs(10);
 const LEAST_BYTES_PER_SECOND: f64 = 10_000.0;
+/// Between sites, beside other traffic.
+const SLOWEST_COPY_BYTES_PER_SECOND: f64 = 500_000.0;
+const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 const MOST_PRIORITY: i8 = 8;
 
 /// Submit an instance file. The reply comes once the job is acknowledged
@@ -79,27 +84,29 @@ pub async fn submit(
             drop(turn);
             entry.set_job(spec.id());
             entry.begin().await?;
-            return acknowledge(&state, spec.ticket, spec.options, file, edges).await;
+            return acknowledge(&state, spec, file, None, edges).await;
         }
     }
     let uploaded = began.elapsed();
-    let (mut draft, _) = Draft::check(&state, options, settings, file).await?;
+    let (mut draft, loaded) = Draft::check(&state, options, settings, file).await?;
+    // The library keeps no large file that nothing uses, and this peer is likely to plan it.
+    let parsed = Some(loaded).filter(|_| draft.options.needs.is_large());
     draft.upload = Some((began, uploaded));
     drop(turn);
     has_heard?;
     if let Some(ticket) = ticket {
-        return draft.submit(&state, ticket, edges, &entry).await;
+        return draft.submit(&state, ticket, parsed, edges, &entry).await;
     }
     let fresh = ticket::or_fresh(&state, None).await?;
     // With the founding, so that no retry is tied to keepers that the peer has given up on.
     let blank = Ticket { nonce: 0, founding: fresh.ticket.founding, founders: Vec::new() };
     let mut attempt = state.unanswered.begin(draft.spec(blank).id(), fresh.clone());
-    let mut answer = draft.clone().submit(&state, attempt.ticket.clone(), edges, &entry).await;
+    let mut answer = draft.clone().submit(&state, attempt.ticket.clone(), parsed, edges, &entry).await;
     let is_called_off =
         |answer: &Json<Answer>| matches!(answer.status, api::Status::Cancelled | api::Status::Forgotten);
     if attempt.ticket.ticket != fresh.ticket && answer.as_ref().is_ok_and(is_called_off) {
         attempt.ticket = fresh.clone();
-        answer = draft.submit(&state, fresh, edges, &entry).await;
+        answer = draft.submit(&state, fresh, None, edges, &entry).await;
     }
     attempt.is_answered = !matches!(&answer, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable);
     answer
@@ -132,14 +139,29 @@ async fn pack(state: &State, text: Vec<u8>, room: &mut Room) -> Outcome<Bytes> {
     state.offload(pack).await
 }
 
+/// A large file takes minutes to reach a second site. A client that was refused meanwhile would send it to each peer in
+/// turn, and each would parse it. So it is kept waiting, for as long as a quorum answers.
 async fn acknowledge(
     state: &Shared,
-    ticket: Ticket,
-    options: JobOptions,
+    spec: Spec,
     file: Bytes,
+    mut parsed: Option<Loaded>,
     edges: Edges,
 ) -> Outcome<Json<Answer>> {
-    let view = answer::view(state, Request::Submit { ticket, options, file }).await?;
+    let deadline =
+        Instant::now() + Duration::from_secs_f64(file.len() as f64 / SLOWEST_COPY_BYTES_PER_SECOND);
+    let view = loop {
+        let outcome = answer::view(state, Request::SubmitHashed(spec.clone().into(), file.clone())).await;
+        parsed.take().into_iter().for_each(|parsed| drop(tokio::task::spawn_blocking(|| drop(parsed))));
+        let may_be_copying = matches!(&outcome, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable)
+            && spec.options.needs.is_large()
+            && Instant::now() < deadline;
+        if !may_be_copying || !matches!(state.ask(Request::HearOf(spec.ticket.clone())).await?, Reply::Quorum)
+        {
+            break outcome?;
+        }
+        tokio::time::sleep(BETWEEN_TRIES).await;
+    };
     tracing::info!(job = %view.job, name = view.options.name, "job acknowledged");
     answer::describe(state, &view, edges).await
 }
@@ -224,6 +246,7 @@ impl Draft {
         mut self,
         state: &Shared,
         dated: Dated,
+        parsed: Option<Loaded>,
         edges: Edges,
         entry: &Entry,
     ) -> Outcome<Json<Answer>> {
@@ -239,8 +262,9 @@ impl Draft {
             });
         }
         let _lap = state.stopwatch.begin(Step::Accept, job);
-        let (options, file) = self.finish(&dated.ticket, entry).await?;
-        acknowledge(state, dated.ticket, options, file, edges).await
+        let spec = self.spec(dated.ticket);
+        let (_, file) = self.finish(&spec.ticket, entry).await?;
+        acknowledge(state, spec, file, parsed, edges).await
     }
 
     /// From here on the job may come to exist, so the audit log is told.

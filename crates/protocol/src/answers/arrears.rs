@@ -4,9 +4,10 @@ use super::floors::Floors;
 use super::holdings::listed;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
-use crate::base::message::{Body, Flooring};
+use crate::base::message::Flooring;
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Mark;
+use crate::spread::patches;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Time};
 use rand::seq::IteratorRandom;
@@ -78,7 +79,7 @@ impl Arrears {
             |job: &&Job| self.floors.get(job.id).is_some_and(|floor| !job.verdict().mark().covers(floor));
         for job in jobs.running().filter(is_short) {
             if let Some(keeper) = epochs.all().flat_map(Epoch::keepers).choose(&mut out.rng) {
-                out.send(keeper.peer, Body::WantVerdict(job.id));
+                out.send(keeper.peer, patches::request(job.id, patches::bases(job)));
             }
         }
     }

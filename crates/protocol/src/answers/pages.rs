@@ -68,7 +68,10 @@ impl Pages {
                 for &(id, mark, holder) in &charge.fetch {
                     let Some(job) = jobs.wake(id) else { continue };
                     job.assemble_if_short_of(mark, out);
-                    if (job.file.is_held() || job.is_too_large()) && !job.verdict().mark().covers(mark) {
+                    if job.fit.is_large() && job.does_without_file() {
+                        job.tree.fetch(mark, holder, out);
+                    } else if (job.file.is_held() || job.is_too_large()) && !job.verdict().mark().covers(mark)
+                    {
                         out.send(holder, Body::WantVerdict(id));
                     }
                 }

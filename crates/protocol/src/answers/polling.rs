@@ -163,7 +163,8 @@ impl Polling {
             let last = self.sent_value.get(peer);
             let has_answered = is_slow && self.answered.contains_key(peer);
             let is_first = is_news && last.is_none_or(|&(sent, _)| sent != tree);
-            !poll.is_stored_at(*peer) && (is_first || (has_answered && last.is_none_or(is_due)))
+            let is_wanted = is_first || (has_answered && last.is_none_or(is_due));
+            is_wanted && !poll.is_stored_at(*peer) && !job.has_large_tree()
         });
         let others = self.asking.choose(round, others, self.least_gap, &mut keepers.pace, out);
         self.sent_value.extend(lacking.iter().map(|&peer| (peer, (tree, out.now()))));
@@ -177,12 +178,17 @@ impl Polling {
     }
 
     /// Has one voter at a time send the verdict that it has named.
-    pub fn fetch(&mut self, job: &Job, keepers: &Keepers, out: &mut Outbox) {
+    pub fn fetch(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) {
         self.fetching.take_if(|(mark, next)| job.verdict().mark().covers(*mark) || out.is_due(*next));
         if self.fetching.is_none()
             && let Some((holder, mark)) = self.poll.awaited().choose(&mut out.rng)
         {
             self.fetching = Some((mark, self.asking.next_turn(self.least_gap, out)));
+            if job.fit.is_large() {
+                self.poll.awaited().for_each(|(holder, mark)| job.tree.fetch(mark, holder, out));
+                out.timer(Duration::from_micros(1));
+                return;
+            }
             let mut keep = self.keep(job, keepers, out);
             keep.call.is_brief = false;
             out.send(holder, Body::Keep(Box::new(keep)));

@@ -79,7 +79,11 @@ impl Register {
             job.merge(verdict, out);
         }
         job.assemble_if_short_of(keep.mark, out);
-        if keep.mark.end.is_none() && keep.mark.is_cheaper_than(job.verdict().mark()) {
+        if job.fit.is_large() {
+            if job.does_without_file() || !keep.mark.is_cheaper_than(job.verdict().mark()) {
+                job.tree.fetch(keep.mark, from, out);
+            }
+        } else if keep.mark.end.is_none() && keep.mark.is_cheaper_than(job.verdict().mark()) {
             self.lacks_tree = Some(keep.mark);
         }
         job.file.verify_on_disk(out);

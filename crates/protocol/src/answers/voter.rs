@@ -97,7 +97,7 @@ fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox
     let asked = if stored.is_some() { asker.mark.without_bound() } else { asker.mark };
     let news = Some(job.verdict()).filter(|verdict| asker.read && !asked.covers(verdict.mark()));
     let is_long = job.verdict().best.as_ref().is_some_and(|best| best.bytes.len() > LONGEST_TREE_IN_VOTES);
-    let is_brief = is_long && asker.call.is_brief;
+    let is_brief = (is_long && asker.call.is_brief) || job.has_large_tree();
     let vote = Vote {
         echo: keepers.echo(to, asker.call, out),
         job: job.id,

@@ -17,6 +17,8 @@ pub enum Request {
         options: JobOptions,
         file: Bytes,
     },
+    /// The same, from a host that has hashed the file. A large one would hold the protocol's thread up.
+    SubmitHashed(Box<crate::Spec>, Bytes),
     /// The same, for a job that has come so far already, in this fleet or another.
     Restore {
         ticket: Ticket,

@@ -1,6 +1,7 @@
 //! Decoding that is too slow for the protocol's thread.
 
 use crate::base::activity::Activity;
+use crate::base::verdict::Verdict;
 use crate::{Assignment, BlobId, Bytes, JobId, Needs};
 use search::{Failure, Instance, Plan, Solution};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ pub struct Load {
 pub(crate) enum Input {
     File { bytes: Bytes, settings: String, needs: Needs, tree: Option<Arc<Solution>> },
     Plan { id: BlobId, bytes: Bytes, instance: Arc<dyn Instance> },
+    Trees { verdict: Verdict, instance: Arc<dyn Instance> },
 }
 
 pub struct LoadResult {
@@ -29,6 +31,8 @@ pub struct LoadResult {
 pub(crate) enum Output {
     Instance(Option<Arc<dyn Instance>>),
     Plan(BlobId, Bytes, Arc<dyn Plan>),
+    /// With whether they are true.
+    Trees(Verdict, bool),
 }
 
 impl Load {
@@ -48,6 +52,9 @@ impl Load {
             }
             Input::Plan { id, bytes, instance } => {
                 instance.open(bytes).map(|plan| Output::Plan(*id, bytes.clone(), plan))
+            }
+            Input::Trees { verdict, instance } => {
+                Ok(Output::Trees(verdict.clone(), verdict.is_priced_as_in(&**instance)))
             }
         };
         LoadResult { job: self.job, output }

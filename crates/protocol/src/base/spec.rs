@@ -1,6 +1,6 @@
 //! The part of a job that never changes.
 
-use crate::base::tuning::{MOST_FOUNDERS, MOST_TEXT_BYTES};
+use crate::base::tuning::{LARGE_JOB_MIB, MOST_FOUNDERS, MOST_TEXT_BYTES};
 use crate::{Digest, Founding, JobId, MAX_PACKED_BYTES, Mib, Process};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -60,6 +60,13 @@ pub struct Needs {
     pub to_read: Mib,
     /// To come as far as a worker can first be stopped. What it takes after that is measured.
     pub to_work: Mib,
+}
+
+impl Needs {
+    /// Whether parsing the file is dear.
+    pub fn is_large(self) -> bool {
+        self.to_read >= LARGE_JOB_MIB
+    }
 }
 
 /// Makes a submission unique, and says whose keepers answer for it.

@@ -6,6 +6,7 @@ use search::outlook::{Allowance, Findings, Outlook};
 use search::tasks::{self, Board, Name, Notice, Output, Runner};
 use search::{
     Code, Cost, Failure, Fragment, Instance, Ledger, Plan, Presolver, Problem, Solution, Tolerance, Trie,
+    Unrounded,
 };
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -121,8 +122,8 @@ pub struct OutlookTurn {
 }
 
 pub enum Report {
-    /// Always comes before any progress that rests on it.
-    Found(Arc<Solution>),
+    /// Always comes before any progress that rests on it. The worker has verified it, and priced a whole one that was rounded.
+    Found(Arc<Solution>, Option<Unrounded>),
     /// A bound on the whole part, or during presolve on the whole instance.
     Bound(Cost),
     Progress(Progress),

@@ -120,6 +120,8 @@ in_beats! {
     transfer_per_mib = 1;
     /// The same for one of a batch, which keeps the link full.
     batch_transfer_per_mib = 1 / 2;
+    /// A patch to a large job's tree has crossed to a gateway by then, though one request was lost.
+    patch = 4 / 5;
     /// A chunk is asked for elsewhere after this. Sooner would only lengthen a slow link's queue.
     chunk_timeout = 2;
     /// A download that nobody has offered for this long is dropped. That outlasts a restart of its source.
@@ -215,6 +217,8 @@ in_beats! {
     roll_call = 3 / 10;
     /// One about presolves alone lasts no longer than this for each, which bounds the traffic of its answers.
     roll_call_per_job = 1 / 16;
+    /// A large job's deputy takes over after a `probe`, and by this time every gateway has heard of that.
+    deputys_turn = 3;
     /// By now a gift has crossed to another site, and its thief's claim has reached a gateway there.
     gift_on_its_way = 1 / 10;
     /// An idle peer searches the reserve after this. A shorter wait may only mean that two victims were slow.

@@ -97,7 +97,7 @@ pub const LARGEST_ENCLOSED_BLOCK: usize = 1 << 20;
 pub const SMALL_BLOCK_BYTES: usize = 2 << 10;
 /// Outputs that are passed on together fill messages of about this size.
 pub const OUTPUT_BATCH_BYTES: usize = 64 << 10;
-/// A file that takes this many MiB to read takes about a second too. Its planner is worth a deputy.
+/// A file that takes this many MiB to read takes about a second too. Only those who work on it parse it (journal/large-jobs.md).
 pub const LARGE_JOB_MIB: u32 = 512;
 /// Putting a file's chunks together takes this many times their size.
 pub const DOWNLOAD_MEMORY_FACTOR: u32 = 3;
@@ -106,6 +106,10 @@ pub const STUB: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff stub";
 /// Bytes of old jobs' trees that a peer asks for at once, and how many trees until it has seen how large they are.
 pub const TREES_IN_FLIGHT: u64 = 8 << 20;
 pub const TREES_IN_FLIGHT_AT_FIRST: u64 = 8;
+/// A large job's trees that a peer keeps, to patch from. A planner has a few askers, each at a tree of its own.
+pub const BASES: usize = 4;
+/// A tree is a bit for each vertex, and a packed file over ten bytes.
+pub const FILE_BYTES_PER_TREE_BYTE: u32 = 80;
 /// Files that are read back side by side after a boot. The host has threads to spare beside them, for votes.
 pub const MOST_FILES_CHECKED: usize = 16;
 /// A job's age is stored this often within its time limit, so a blackout lengthens that by no more than such a part.

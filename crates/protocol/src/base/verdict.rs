@@ -188,6 +188,10 @@ impl Verdict {
         self.best.iter().chain(self.cheapest.iter().map(|(_, solution)| solution))
     }
 
+    pub fn is_priced_as_in(&self, instance: &dyn Instance) -> bool {
+        self.solutions().all(|tree| instance.cost_of(&tree.bytes) == Some(tree.cost))
+    }
+
     /// Of those that are here.
     pub fn bytes(&self) -> u64 {
         self.solutions().filter(|it| it.bytes != STUB).map(|it| it.bytes.len() as u64).sum()

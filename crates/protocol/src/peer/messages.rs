@@ -3,7 +3,7 @@
 use super::{Peer, digests};
 use crate::PeerId;
 use crate::base::message::{Body, Change, Envelope};
-use crate::spread::{Spread, send_solution, send_verdict, takes_ends_on_trust};
+use crate::spread::{Spread, patches, send_solution, send_verdict, takes_ends_on_trust};
 
 impl Peer {
     pub(super) fn receive_envelope(&mut self, envelope: Option<Envelope>) {
@@ -130,6 +130,13 @@ impl Peer {
                 let is_trusted = verdict.end.is_some() && takes_ends_on_trust(overlay);
                 self.answers.screen(from, &mut verdict, job, out);
                 if is_trusted { job.merge_on_trust(&verdict, out) } else { _ = job.merge(&verdict, out) }
+            }
+            Body::WantPatch(want) => patches::on_want(from, want, job, out),
+            Body::Patched(patched) => {
+                if let Some(verdict) = patches::on_patched(*patched, job, out) {
+                    let id = job.id;
+                    self.receive_about_job(from, Body::Verdict(id, verdict));
+                }
             }
             Body::WantVerdict(_) => send_verdict(from, job, out),
             Body::WantTree(_, mark) => {

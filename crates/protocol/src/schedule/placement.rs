@@ -237,3 +237,35 @@ impl Placement {
 fn is_unplanned(job: &Job) -> bool {
     job.is_running() && job.search().is_none()
 }
+
+#[test]
+fn a_presolve_that_is_not_listed_as_running_is_counted_as_held() {
+    use crate::base::message::{Beat, Body, Digests, Envelope};
+    let (mut out, mut theirs) = (Outbox::for_test(0, 1), Outbox::for_test(0, 2));
+    let (mut overlay, mut other) = (Overlay::default(), Overlay::default());
+    let digests = Digests { catalog: Default::default(), epochs: 0 };
+    theirs.add_seed(out.me().address);
+    other.seeds = crate::overlay::Seeds::new(&[out.me().address]);
+    other.beat(digests, true, &mut theirs);
+    let as_beat = |effect| -> Option<Beat> {
+        let crate::Effect::Send { message, .. } = effect else { return None };
+        let Envelope { body: Body::Beat(beat), .. } = crate::base::wire::decode(&message)? else {
+            return None;
+        };
+        Some(beat)
+    };
+    let beat = theirs.take_effects().into_iter().find_map(as_beat).unwrap();
+    overlay.on_beat(theirs.me(), &beat, digests, &mut out);
+    overlay.beat(digests, true, &mut out);
+    assert_eq!(overlay.usable(0).len(), 2);
+
+    // It is said to have ended, and its file is not here.
+    let (mut placement, mut pool, mut jobs) = <(Placement, Pool, Jobs)>::default();
+    let job = jobs.learn(crate::Spec::blank(0), &mut out).unwrap();
+    placement.on_submission(job, &mut pool, &out);
+    job.hints.is_history = true;
+    jobs.advance(false, &mut out, |_, _| false);
+    assert_eq!(jobs.running().count(), 0);
+    placement.advance(false, &mut pool, &mut jobs, &Epochs::default(), &overlay, &mut out);
+    assert!(placement.unanswered.is_empty(), "it is this peer's only one, and so stays");
+}

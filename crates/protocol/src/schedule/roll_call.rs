@@ -162,6 +162,11 @@ impl RollCall {
         let mut any = false;
         jobs.for_each_running(|job| {
             let unclaimed_too = out.since(job.hints.watched_since()) > first_claim;
+            // A large job's deputy is about to take over, and needs no parse.
+            let has_deputy = job.fit.is_large() && job.search().is_none();
+            let recent = out.now() + out.timing.lease() - out.timing.deputys_turn();
+            let stands =
+                |code: &Code, lease: &Lease| stands(code, lease) || (has_deputy && lease.expires > recent);
             // Answers about a plan that this peer did not have yet were dropped.
             if is_timely
                 && job.hints.watched_since() <= call.opened

@@ -103,7 +103,7 @@ impl Worker {
             Work::Presolve { instance, warm, draft, .. } => {
                 task.inbox.needs_new_slice.set(false);
                 let inbox = &task.inbox;
-                let mut window = Window { line, inbox, cost_of: &|bytes| instance.cost_of(bytes) };
+                let mut window = Window { line, inbox, judge: Judge::Whole(&**instance) };
                 let draft = inbox.draft.take().or(draft.take());
                 let slice = warm.as_mut().map(|warm| presolve(&**instance, warm, draft, &mut window));
                 inbox.collect(line);
@@ -118,7 +118,7 @@ impl Worker {
                 }
             }
             Work::Task(own, run) => {
-                let window = Window { line, inbox: &task.inbox, cost_of: &|_| None };
+                let window = Window { line, inbox: &task.inbox, judge: Judge::None };
                 let output = run(own, &|| window.interrupted());
                 output.map(|output| output.map_or(Ending::Nothing, |output| Ending::Ran(own.name(), output)))
             }
@@ -136,7 +136,7 @@ impl Worker {
                 let begin = if self.had_short_task { Walk::spine_first } else { Walk::new };
                 let walk = task.walk.get_or_insert_with(|| begin(code.clone()));
                 let inbox = &task.inbox;
-                let mut context = Window { line, inbox, cost_of: &|bytes| problem.cost_of(bytes) };
+                let mut context = Window { line, inbox, judge: Judge::Part(&**problem) };
                 let step = if self.cold_start.1.is_some_and(|cold_start| context.look_ahead(cold_start)) {
                     Ok(Step::Expanded)
                 } else {
@@ -323,7 +323,15 @@ impl Inbox {
 struct Window<'a> {
     line: &'a dyn Line,
     inbox: &'a Inbox,
-    cost_of: &'a dyn Fn(&[u8]) -> Option<Cost>,
+    judge: Judge<'a>,
+}
+
+/// What verifies the solutions that are offered.
+#[derive(Clone, Copy)]
+enum Judge<'a> {
+    Whole(&'a dyn Instance),
+    Part(&'a dyn Problem),
+    None,
 }
 
 impl Window<'_> {
@@ -359,11 +367,16 @@ impl Context for Window<'_> {
 
     fn offer(&mut self, solution: Solution) {
         self.inbox.collect(self.line);
-        if solution.cost < self.inbox.held() && (self.cost_of)(&solution.bytes) == Some(solution.cost) {
-            let solution = Arc::new(solution);
-            *self.inbox.best.borrow_mut() = Some(solution.clone());
-            self.line.report(Report::Found(solution));
-        }
+        let (bytes, cost) = (&solution.bytes, Some(solution.cost));
+        let unrounded = match self.judge {
+            _ if solution.cost >= self.inbox.held() => return,
+            Judge::Whole(instance) if instance.cost_of(bytes) == cost => instance.unrounded_cost_of(bytes),
+            Judge::Part(problem) if problem.cost_of(bytes) == cost => None,
+            _ => return,
+        };
+        let solution = Arc::new(solution);
+        *self.inbox.best.borrow_mut() = Some(solution.clone());
+        self.line.report(Report::Found(solution, unrounded));
     }
 
     fn raise_bound(&mut self, bound: Cost) {

@@ -158,7 +158,7 @@ impl Catalog {
         let mine = job.verdict().mark();
         job.hints.ended_at.take_if(|(_, theirs)| mine.covers(*theirs));
         let Some((from, theirs)) = job.hints.ended_at else { return false };
-        let is_trusted = takes_ends_on_trust(overlay);
+        let is_trusted = takes_ends_on_trust(overlay) || job.fit.is_large();
         let is_ready =
             job.file.instance().is_some() || job.does_without_file() || (is_trusted && job.file.is_held());
         if theirs.is_cheaper_than(mine) && !is_ready {
@@ -175,13 +175,16 @@ impl Catalog {
         } else {
             job.hints.ended_at = None;
             entry.next_ask = out.now() + out.timing.moment();
-            out.send(from, Body::WantVerdict(job.id));
+            match job.fit.is_large() {
+                true => job.tree.fetch(theirs, from, out),
+                false => out.send(from, Body::WantVerdict(job.id)),
+            }
         }
         true
     }
 }
 
-/// Gateways verify every verdict, and so do keepers that are polled. The rest parse no file for a job that has ended.
+/// Unless a job is large, gateways verify every verdict, and so do keepers that are polled. The rest parse no file for a job that has ended.
 pub fn takes_ends_on_trust(overlay: &Overlay) -> bool {
     overlay.gateway_since().is_none()
 }

@@ -18,6 +18,7 @@ mod excerpts;
 mod files;
 mod gossip;
 mod outputs;
+pub mod patches;
 mod solutions;
 mod spares;
 mod stopped;
@@ -111,7 +112,6 @@ impl Spread {
     pub fn advance_job(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bool {
         // What neighbours want decides what the job reads from the disk in its turn.
         self.stopped.judge_need(job, out);
-        job.hints.is_verified_elsewhere = job.fit.is_large() && takes_ends_on_trust(overlay);
         outputs::store_outputs(job, overlay, out);
         let is_waiting = job.advance(overlay.is_leaf(), out);
         if let Some(search) = job.plans.search_mut().filter(|_| !overlay.is_leaf()) {
@@ -126,6 +126,6 @@ impl Spread {
         self.files.advance_job(job, out);
         self.stopped.exchange(job, out);
         trees::exchange(job, overlay, out);
-        is_waiting | self.catalog.fetch_verdict(job, overlay, out)
+        is_waiting | self.catalog.fetch_verdict(job, overlay, out) | patches::exchange(job, overlay, out)
     }
 }

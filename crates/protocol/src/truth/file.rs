@@ -31,6 +31,7 @@ pub struct File {
     loading: bool,
     /// The greatest verdict that came while the file was not parsed.
     unverified: Option<Box<Verdict>>,
+    unverified_until: Time,
     /// If the last try found no memory to parse it, when to try again.
     no_memory_until: Option<Time>,
     /// A file can outlive its job's record, so the disk is looked at once even if the job is new here.
@@ -166,8 +167,12 @@ impl File {
         (self.instance, self.loading) = (instance, false);
     }
 
-    pub(super) fn verify_later(&mut self, verdict: &Verdict, out: &Outbox) {
-        self.need_instance(out);
+    /// Unless it is `worth_parsing` for that, the verdict only waits for the file to come.
+    pub(super) fn verify_later(&mut self, verdict: &Verdict, worth_parsing: bool, out: &Outbox) {
+        match worth_parsing {
+            true => self.need_instance(out),
+            false => self.unverified_until = out.now() + out.timing.linger(),
+        }
         if self.instance.is_none()
             && self.unverified.as_ref().is_none_or(|held| !held.mark().covers(verdict.mark()))
         {
@@ -256,7 +261,8 @@ impl File {
             _ => {}
         }
         if out.now() >= self.instance_needed_until {
-            (self.no_memory_until, self.unverified) = (None, None);
+            self.no_memory_until = None;
+            self.unverified.take_if(|_| out.now() >= self.unverified_until);
             self.instance.take_if(|_| out.now() >= self.parsed_until);
         } else if !may_parse {
             self.no_memory_until = Some(out.now());
@@ -273,7 +279,8 @@ impl File {
             out.emit(Effect::Load(Load { job, input }));
         }
         self.answer_requests(options, out);
-        needed || self.bytes.is_some() || self.instance.is_some() || !self.requests.is_empty()
+        let holds_any = self.bytes.is_some() || self.instance.is_some() || self.unverified.is_some();
+        needed || holds_any || !self.requests.is_empty()
     }
 
     fn answer_requests(&mut self, options: &JobOptions, out: &mut Outbox) {

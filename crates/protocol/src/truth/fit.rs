@@ -4,7 +4,7 @@
 //! so, if nothing else held that memory. One such word rules out only that peer, which may have troubles of its own. A second rules out all that are no larger.
 
 use crate::base::message::{Capacity, Outgrown};
-use crate::base::tuning::{DOWNLOAD_MEMORY_FACTOR, LARGE_JOB_MIB};
+use crate::base::tuning::DOWNLOAD_MEMORY_FACTOR;
 use crate::{BlobId, Identity, Mib, Needs};
 
 /// Whether this peer keeps the job's file parsed.
@@ -93,9 +93,8 @@ impl Fit {
         (file.length >> 20) * DOWNLOAD_MEMORY_FACTOR <= memory
     }
 
-    /// Whether parsing its file is dear.
     pub fn is_large(&self) -> bool {
-        self.needs.to_read >= LARGE_JOB_MIB
+        self.needs.is_large()
     }
 
     pub fn can_be_read_here(&self) -> bool {

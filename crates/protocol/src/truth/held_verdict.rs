@@ -1,6 +1,6 @@
 //! One peer's copy of a job's verdict, with what only that peer knows of it.
 
-use crate::base::verdict::Verdict;
+use crate::base::verdict::{Mark, Verdict};
 use search::{Cost, Instance, Solution};
 use std::ops::Deref;
 use std::sync::Arc;
@@ -10,6 +10,8 @@ pub struct HeldVerdict {
     verdict: Verdict,
     /// Its solutions were taken on another peer's word, and have not been verified since.
     is_unread: bool,
+    /// The last that the host was given to verify, and whether it is still at that.
+    reading: Option<(Mark, bool)>,
     /// The greatest checked bound that this peer has heard of. The verdict takes it in only when someone will look.
     heard_bound: Cost,
 }
@@ -18,6 +20,8 @@ pub struct HeldVerdict {
 #[derive(Clone, Copy)]
 pub enum Basis<'a> {
     Instance(&'a dyn Instance),
+    /// Another of its own threads has verified it.
+    Verified,
     /// The sender has verified it. Nothing here prunes with it until this peer has too.
     SendersWord,
     /// It takes none.
@@ -34,7 +38,7 @@ impl Deref for HeldVerdict {
 
 impl HeldVerdict {
     pub fn new(verdict: Verdict, is_unread: bool) -> Self {
-        Self { verdict, is_unread, heard_bound: 0 }
+        Self { verdict, is_unread, reading: None, heard_bound: 0 }
     }
 
     pub fn is_unread(&self) -> bool {
@@ -64,11 +68,13 @@ impl HeldVerdict {
         let before = self.mark();
         match basis {
             Basis::Instance(instance) => self.verdict.merge(other, Some(instance)),
-            Basis::SendersWord => self.verdict.merge_unread(other),
+            Basis::Verified | Basis::SendersWord => self.verdict.merge_unread(other),
             Basis::Nothing => self.verdict.merge(other, None),
         }
         debug_assert!(self.mark().covers(before), "a verdict only grows (rule 9)");
+        let is_theirs = |own: &Arc<Solution>| other.solutions().any(|theirs| Arc::ptr_eq(own, theirs));
         match basis {
+            Basis::Verified => self.is_unread = self.is_unread && !self.solutions().all(is_theirs),
             _ if !self.mark().is_cheaper_than(before) => {}
             Basis::Instance(instance) => self.read(instance),
             Basis::SendersWord | Basis::Nothing => self.is_unread = true,
@@ -97,8 +103,26 @@ impl HeldVerdict {
 
     /// Verifies what was taken on trust.
     pub fn read(&mut self, instance: &dyn Instance) {
-        let is_false = |solution: &Arc<Solution>| instance.cost_of(&solution.bytes) != Some(solution.cost);
-        self.is_unread = self.is_unread && self.solutions().any(is_false);
+        self.is_unread = self.is_unread && !self.is_priced_as_in(instance);
+    }
+
+    /// The same on another thread. Returns what to give it, unless that has been tried.
+    pub fn begin_reading(&mut self) -> Option<Verdict> {
+        let is_new = self.reading.is_none_or(|(last, is_busy)| !is_busy && self.mark().is_cheaper_than(last));
+        (self.is_unread && is_new && !self.is_abridged()).then(|| {
+            self.reading = Some((self.mark(), true));
+            Verdict { end: None, ..self.verdict.clone() }
+        })
+    }
+
+    pub fn is_being_read(&self) -> bool {
+        matches!(self.reading, Some((_, true)))
+    }
+
+    /// With its trees, if they have turned out to be true.
+    pub fn end_reading(&mut self, true_trees: Option<&Verdict>) {
+        self.reading = self.reading.filter(|_| true_trees.is_none()).map(|(mark, _)| (mark, false));
+        true_trees.into_iter().for_each(|trees| self.merge(trees, Basis::Verified));
     }
 }
 

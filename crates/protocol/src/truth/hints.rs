@@ -52,8 +52,6 @@ pub struct Hints {
     pub reusable: Vec<(Name, Output)>,
     /// It is said to have ended and nobody is waiting for it, so its file would only make one more copy.
     pub is_history: bool,
-    /// Its file is large, and this peer is no gateway. It leaves the parsing to those, and to whoever has work on it.
-    pub is_verified_elsewhere: bool,
     /// A neighbour that says that the job has ended, with a verdict that this peer lacks.
     pub ended_at: Option<(PeerId, Mark)>,
     /// A peer has said that it is cancelled or forgotten, and the keepers are being asked whether to believe that one.

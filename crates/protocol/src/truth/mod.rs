@@ -3,6 +3,7 @@
 //! All of it only grows, and merges in any order. Nothing here sends a message.
 
 mod acknowledged;
+mod bases;
 pub mod blocks;
 mod cache;
 mod checkpoints;
@@ -38,6 +39,6 @@ pub use job::{Alone, Job};
 pub use jobs::Jobs;
 pub use outputs::Outputs;
 pub use scrub::Scrub;
-pub use tree::Need;
+pub use tree::{Need, Pull};
 pub use upload::Upload;
 pub use view::{job_sample, job_view};

@@ -44,6 +44,8 @@ pub struct Synthetic {
     pub output_bytes: u64,
     /// With any, one tile in 32 is so many times the work, and wants as many threads. Each then says how long it takes.
     pub widest: u64,
+    /// With any, each round of tiles ends with a better solution, which differs from the last in about twice so many bytes.
+    pub flips: u64,
 }
 
 impl Synthetic {
@@ -65,6 +67,7 @@ impl Synthetic {
             tile_us: 0,
             output_bytes: 0,
             widest: 0,
+            flips: 0,
         }
     }
 
@@ -88,12 +91,13 @@ impl Synthetic {
                 "lures" => (&mut tree.lures, 1_000_000),
                 "prunes" => (&mut tree.prunes, 100),
                 "lean" => (&mut tree.lean, 16),
-                "solution_bytes" => (&mut tree.solution_bytes, 1 << 20),
+                "solution_bytes" => (&mut tree.solution_bytes, 8 << 20),
                 "plan_bytes" => (&mut tree.plan_bytes, 64 << 20),
                 "tiles" => (&mut tree.tiles, 4096),
                 "rounds" => (&mut tree.rounds, 1000),
                 "tile_us" => (&mut tree.tile_us, 1_000_000),
                 "output_bytes" => (&mut tree.output_bytes, 8 << 20),
+                "flips" => (&mut tree.flips, 1 << 20),
                 "widest" => (&mut tree.widest, 64),
                 _ => return Err(fault(&format!("unknown key `{key}`"))),
             };
@@ -106,7 +110,11 @@ impl Synthetic {
 
     fn solution(&self, cost: Cost) -> Solution {
         let mut bytes = cost.to_le_bytes().to_vec();
-        bytes.extend(noise(self.seed ^ cost, self.solution_bytes.saturating_sub(8)));
+        let length = self.solution_bytes.saturating_sub(8);
+        bytes.extend(noise(self.seed ^ if self.flips > 0 { 0 } else { cost }, length));
+        for flip in 0..self.flips.min(length) {
+            bytes[8 + (mix(mix(cost) ^ flip) % length) as usize] ^= 1;
+        }
         Solution { cost, bytes }
     }
 
@@ -176,8 +184,8 @@ impl fmt::Display for Synthetic {
         if self.output_bytes > 0 {
             write!(f, "output_bytes={} ", self.output_bytes)?;
         }
-        if self.widest > 0 {
-            write!(f, "widest={} ", self.widest)?;
+        if self.widest + self.flips > 0 {
+            write!(f, "widest={} flips={} ", self.widest, self.flips)?;
         }
         if prunes + lean > 0 {
             write!(f, "prunes={prunes} lean={lean} ")?;

@@ -58,6 +58,9 @@ impl Presolver for Tiled {
             return Ok(Slice::Done(Presolved::Infeasible));
         }
         (self.round, self.author, self.posted) = (self.round + 1, mix(self.author ^ self.seed), None);
+        if self.tree.flips > 0 {
+            context.offer(self.tree.solution(Synthetic::OPTIMUM + self.tree.rounds.max(1) - self.round));
+        }
         Ok(Slice::Bookmark(self.bookmark()))
     }
 

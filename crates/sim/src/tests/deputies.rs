@@ -8,7 +8,7 @@ use search::synthetic::Synthetic;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-const LARGE: Needs = Needs { to_read: 1000, to_work: 0 };
+pub const LARGE: Needs = Needs { to_read: 1000, to_work: 0 };
 
 fn country(needs: Needs, peers_per_site: usize, subject: Subject) -> (Stage, JobId) {
     let mut fleet = Stage::new(3, peers_per_site, Duration::from_secs(4), vec![subject]);
@@ -18,7 +18,7 @@ fn country(needs: Needs, peers_per_site: usize, subject: Subject) -> (Stage, Job
 }
 
 impl Stage {
-    fn presolving(&self) -> Vec<usize> {
+    pub fn presolving(&self) -> Vec<usize> {
         let presolves = |machine: usize| self.world.machines[machine].process.as_ref().unwrap().presolves();
         self.world.live().filter(|&machine| presolves(machine)).collect()
     }
@@ -31,7 +31,7 @@ impl Stage {
         known.first().copied()
     }
 
-    fn has_proved(&self) -> bool {
+    pub fn has_proved(&self) -> bool {
         let is_proof =
             |seen: &Sighting| matches!(seen, Sighting::Noted(Note::Ended { status: Status::Optimal, .. }));
         self.log.iter().any(|(.., seen)| is_proof(seen))

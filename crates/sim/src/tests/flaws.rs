@@ -39,6 +39,14 @@ fn is_caught(flaw: Flaw, promises: &[Promise], scene: fn(&mut Dice) -> Setup) {
     (0..RUNS).find(breaks_one).expect("the flaw goes unnoticed");
 }
 
+#[test]
+fn rule_2_a_large_tree_that_is_patched_wrongly() {
+    is_caught(Flaw::PatchesDropAByte, &[Optimum, NeverWorse], |_| {
+        let tree = Synthetic { tiles: 20, rounds: 9, flips: 9, solution_bytes: 999, ..Synthetic::new(1, 2) };
+        calm(3, Subject::synthetic(tree, 1, 0)).with_large_jobs(true)
+    });
+}
+
 /// One peer in each site, one job, and no faults.
 fn calm(sites: Site, subject: Subject) -> Setup {
     Setup {

@@ -49,6 +49,6 @@ impl Plan for SolvedByPresolve {
     }
 
     fn assemble(&self, _: &[&[u8]]) -> Vec<u8> {
-        Synthetic::OPTIMUM.to_le_bytes().into()
+        self.0.subtree(&[]).and_then(|all| self.0.find(all, Cost::MAX)).expect("it has an optimum").bytes
     }
 }

@@ -27,11 +27,17 @@ pub(crate) struct Meter {
     /// A new cursor takes as long as this many nodes before its first.
     pub cold_start: AtomicU64,
     cursors: AtomicU64,
+    verified: AtomicU64,
 }
 
 impl Meter {
     pub fn nodes(&self) -> u64 {
         self.nodes.load(Relaxed)
+    }
+
+    /// Whole solutions.
+    pub fn verified(&self) -> u64 {
+        self.verified.load(Relaxed)
     }
 
     /// The nodes, and the cold starts as so many more.
@@ -104,6 +110,7 @@ impl WatchedInstance {
 
 impl Instance for WatchedInstance {
     fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        self.meter.verified.fetch_add(1, Relaxed);
         self.inner.cost_of(solution)
     }
 

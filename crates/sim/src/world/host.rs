@@ -144,6 +144,7 @@ impl World {
         if let Some(backlog) = &mut process.backlog {
             return backlog.push(input);
         }
+        let verified = self.library.meter.verified();
         match input {
             Input::Event(event) => process.peer.handle(local, event),
             Input::Tick if process.tick_due.take_if(|due| *due <= now).is_none() => return,
@@ -160,6 +161,7 @@ impl World {
                 return self.tell(machine, Event::Loaded(done));
             }
         }
+        self.verified_in_turns += self.library.meter.verified() - verified;
         self.sightings.push((machine, Sighting::Acted));
         self.carry_out_effects(machine);
     }
@@ -393,7 +395,7 @@ impl World {
         }
         for report in reports {
             match &report {
-                Report::Found(_) => self.sightings.push((machine, Sighting::Found)),
+                Report::Found(..) => self.sightings.push((machine, Sighting::Found)),
                 Report::Notice(Notice::Finished(task, _)) | Report::Ended(Ok(Ending::Ran(task, _))) => {
                     self.sightings.push((machine, Sighting::RanTask(*task)))
                 }

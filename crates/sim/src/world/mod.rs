@@ -165,6 +165,8 @@ pub(crate) struct World {
     pub sightings: Vec<(usize, Sighting)>,
     /// What each load takes beyond the usual.
     pub parse_time: Duration,
+    /// The whole solutions that peers have verified on their protocol's threads, which a real one would stand still for.
+    pub verified_in_turns: u64,
     worker_memory: machine::WorkerMemory,
     /// For each address that was ever given out, the machine that has it now.
     owners: Vec<Option<usize>>,
@@ -186,6 +188,7 @@ impl World {
             library,
             sightings: Vec::new(),
             parse_time: Duration::ZERO,
+            verified_in_turns: 0,
             worker_memory: Default::default(),
             owners: Vec::new(),
             agenda: Agenda::new(),

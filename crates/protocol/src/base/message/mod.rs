@@ -5,6 +5,7 @@ mod comparison;
 mod keepers;
 mod ledgers;
 mod membership;
+mod patches;
 mod tasks;
 mod work;
 
@@ -13,6 +14,7 @@ pub use comparison::*;
 pub use keepers::*;
 pub use ledgers::*;
 pub use membership::*;
+pub use patches::*;
 pub use tasks::*;
 pub use work::*;
 
@@ -104,6 +106,9 @@ pub enum Body {
 
     Placed(Box<Placed>),
     Taken(Taken),
+
+    WantPatch(WantPatch),
+    Patched(Box<Patched>),
 }
 
 impl Body {
@@ -120,6 +125,8 @@ impl Body {
     pub fn job(&self) -> Option<JobId> {
         match self {
             Self::Vote(vote) => Some(vote.job),
+            Self::WantPatch(WantPatch { job, .. }) => Some(*job),
+            Self::Patched(patched) => Some(patched.job),
             Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
             Self::Kept(job, _) | Self::WantKept(job) => Some(*job),
             Self::Verdict(job, _)
@@ -165,7 +172,7 @@ impl Body {
             Self::Keep(keep) if keep.verdict.is_some() => Lane::Gossip,
             Self::Canvassed(page) if page.is_long() => Lane::Bulk,
             Self::Canvass(question) if question.is_long() => Lane::Bulk,
-            Self::Gossip(_) => Lane::Gossip,
+            Self::Gossip(_) | Self::Patched(_) => Lane::Gossip,
             _ => Lane::Urgent,
         }
     }

@@ -68,7 +68,7 @@ impl Pool {
         } else if let (Some(job), Some(plan), Some(part)) = (jobs.wake(slot.job), slot.plan, slot.task.part())
         {
             job.kept.amend(plan, |ledgers| match report {
-                Report::Found(solution) => ledgers.offer(part, solution),
+                Report::Found(solution, _) => ledgers.offer(part, solution),
                 Report::Progress(last) | Report::Ended(Ok(Ending::Searched(last))) => {
                     ledgers.add(part, &last.trie, last.cutoff);
                 }
@@ -83,9 +83,9 @@ impl Pool {
     fn apply(&mut self, slot: &mut Slot, report: Report, job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
         let part = slot.plan.zip(slot.task.part()).map(|(plan, part)| PartId { job: job.id, plan, part });
         match (report, part) {
-            (Report::Found(solution), None) => {
+            (Report::Found(solution, unrounded), None) => {
                 slot.task.told().into_iter().for_each(|told| told.cost = told.cost.min(solution.cost));
-                job.found_whole(solution, out);
+                job.found_whole(solution, unrounded);
             }
             (Report::Draft(..), _) if slot.is_dismissed() => {}
             (Report::Notice(_), _) if slot.state() == State::Dismissed => {}
@@ -102,7 +102,7 @@ impl Pool {
                 self.on_errand_ended(slot, output, job, out);
                 ending.err().into_iter().for_each(|failure| job.set_back(Activity::Search, failure));
             }
-            (Report::Found(solution), Some(part)) => {
+            (Report::Found(solution, _), Some(part)) => {
                 self.spread_solution(None, part, &solution, job, overlay, out)
             }
             (Report::Bound(bound), None) => job.raise_bound(bound),

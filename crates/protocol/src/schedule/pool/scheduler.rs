@@ -167,9 +167,10 @@ impl Pool {
                 && out.since(slot.heard) <= out.timing.wedged()
                 && ((slot.job == job.id && !slot.is_aborted()) || is_shut_out())
         };
-        // A presolve needs its draft, and makes one more plan for the disk.
+        // A presolve needs its draft and its tree, and makes one more plan for the disk.
         let must_wait = || {
             job.plans.is_shelved()
+                || job.held_verdict().is_being_read()
                 || (job.plans.missing().is_some() && !self.presolves.is_paused(job.id))
                 || jobs.cache.is_full(Held::UnsavedPlans, out)
                 || self.workers.any(is_in_the_way)

@@ -48,7 +48,10 @@ pub struct Searching {
 
 impl Told {
     pub fn all_of(job: &Job) -> Self {
-        Self { draft: job.plans.draft().map(|(id, _)| id), cost: job.verdict().mark().cost }
+        Self {
+            draft: job.plans.draft().map(|(id, _)| id),
+            cost: job.held_verdict().verified_best().map_or(Cost::MAX, |best| best.cost),
+        }
     }
 
     pub fn knows(&mut self, draft: BlobId) {
@@ -61,9 +64,9 @@ impl Told {
             self.knows(id);
             orders.push(Order::Draft(id, bytes));
         }
-        if job.verdict().mark().cost < self.cost {
-            self.cost = job.verdict().mark().cost;
-            orders.extend(job.held_verdict().verified_best().cloned().map(Order::Solution));
+        if let Some(best) = job.held_verdict().verified_best().filter(|best| best.cost < self.cost) {
+            self.cost = best.cost;
+            orders.push(Order::Solution(best.clone()));
         }
         orders
     }

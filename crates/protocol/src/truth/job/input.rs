@@ -75,8 +75,8 @@ impl Job {
 
     /// Whether it takes verdicts on their senders' word, since it cannot read the file, or not soon, or need not.
     pub fn does_without_file(&self) -> bool {
-        let is_spared = !self.file.is_held() || self.hints.is_verified_elsewhere;
-        self.file.lacks_memory() || self.is_too_large() || (self.was_stored_twice() && is_spared)
+        let is_spared = if self.file.is_held() { self.fit.is_large() } else { self.was_stored_twice() };
+        self.file.lacks_memory() || self.is_too_large() || is_spared
     }
 
     /// That peer has the file. With this one's copy that will make two sites, unless it would answer without a copy.

@@ -29,7 +29,8 @@ use crate::base::message::Capacity;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
 use crate::base::tuning::{CLOCK_OFFSET, HELD_FRACTION};
-use crate::{Assignment, JobId, JobOptions, Mib, Spec, Time};
+use crate::base::verdict::EndKind;
+use crate::{Assignment, JobId, JobOptions, Mib, Note, Spec, Time};
 use search::Failure;
 use std::time::Duration;
 
@@ -223,6 +224,10 @@ impl Job {
     pub fn advance(&mut self, is_leaf: bool, out: &mut Outbox) -> bool {
         self.report_refusals(out);
         self.conclude_if_proved(out);
+        // No gateway may have parsed the file.
+        if self.fit.is_large() && self.is_running() && self.search().is_none() && self.is_within_gap() {
+            self.end(EndKind::Stopped, None, out);
+        }
         let (is_admitted, may_load) =
             (self.fit.admission == Admission::Admitted, !self.hints.restrictions.unloaded);
         if self.verdict.mark().is_forgotten() {
@@ -240,6 +245,9 @@ impl Job {
             self.file.advance(self.id, &self.spec.options, may_load && self.fit.can_be_read_here(), out);
         if let Some(verdict) = self.file.take_unverified(self.does_without_file()) {
             self.merge(&verdict, out);
+        }
+        if self.fit.is_large() {
+            self.read_trees(out);
         }
         // What is on its disk may be the last copy, however small the job has found this peer.
         self.fit.keeps_a_spare |= !is_leaf && self.disk.progress.stored().is_some();
@@ -291,8 +299,14 @@ impl Job {
     pub fn on_loaded(&mut self, output: Result<Output, Failure>, out: &mut Outbox) {
         match output {
             Ok(Output::Instance(instance)) => {
-                instance.iter().for_each(|instance| self.verdict.read(&**instance));
                 self.file.on_loaded(instance, out);
+                self.read_trees(out);
+            }
+            Ok(Output::Trees(trees, are_true)) => {
+                self.verdict.end_reading(are_true.then_some(&trees));
+                if !are_true {
+                    out.note(Note::trouble(self.id, "the tree that another peer has sent is not valid"));
+                }
             }
             Ok(Output::Plan(id, bytes, plan)) => {
                 self.adopt(id, bytes, plan, out);
@@ -300,6 +314,7 @@ impl Job {
             }
             Err(failure) => {
                 self.file.on_load_failed();
+                self.verdict.end_reading(None);
                 self.plans.on_opened();
                 self.set_back(Activity::Load, failure);
             }

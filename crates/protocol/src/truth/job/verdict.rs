@@ -1,13 +1,14 @@
 //! Every change of a job's verdict.
 
 use super::Job;
-use crate::Note;
 use crate::base::activity::Activity;
+use crate::base::load::{Input, Load};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::truth::held_verdict::{Basis, HeldVerdict};
 use crate::truth::unopened::Unopened;
-use search::{Cost, Failure, Instance, Solution, Standing};
+use crate::{Effect, Note};
+use search::{Cost, Failure, Instance, Solution, Standing, Unrounded};
 use std::sync::Arc;
 
 impl Job {
@@ -22,6 +23,11 @@ impl Job {
     /// Whether the verdict must not be shown or sent until a tree has been read. Say that you [need](Tree::need) it.
     pub fn awaits_tree(&self) -> bool {
         self.verdict.is_abridged() || self.tree.awaits_predecessor
+    }
+
+    /// No poll or vote carries such a one. It is [fetched](crate::truth::tree::Tree::fetch).
+    pub fn has_large_tree(&self) -> bool {
+        self.fit.is_large() && self.verdict.best.is_some()
     }
 
     /// Whether the verdict is final and acknowledged. Then it can be shown without asking anyone.
@@ -40,10 +46,27 @@ impl Job {
         self.verdict.hear_bound(bound);
     }
 
-    /// A whole solution from this peer's own presolve.
-    pub fn found_whole(&mut self, best: Arc<Solution>, out: &mut Outbox) {
-        self.merge(&Verdict::of(best), out);
+    /// A whole solution that this peer has found and verified.
+    pub fn found_whole(&mut self, best: Arc<Solution>, unrounded: Option<Unrounded>) {
+        let cheapest = unrounded.map(|cost| (cost, best.clone()));
+        self.verdict.merge(&Verdict { cheapest, ..Verdict::of(best) }, Basis::Verified);
         self.acknowledged.owe();
+    }
+
+    /// A large job's tree takes seconds to verify, in which the fleet would take this peer for dead.
+    fn quick_verifier(&self) -> Option<Arc<dyn Instance>> {
+        self.file.instance().filter(|_| !self.fit.is_large()).cloned()
+    }
+
+    /// Verifies what was taken on trust, if the file is parsed: at once, or for a large job on another thread.
+    pub(super) fn read_trees(&mut self, out: &mut Outbox) {
+        if let Some(instance) = self.quick_verifier() {
+            self.verdict.read(&*instance);
+        } else if let Some(instance) = self.file.instance().filter(|_| self.is_running()).cloned()
+            && let Some(verdict) = self.verdict.begin_reading()
+        {
+            out.emit(Effect::Load(Load { job: self.id, input: Input::Trees { verdict, instance } }));
+        }
     }
 
     /// Merges a verdict, and returns whether all of it could be verified.
@@ -68,11 +91,11 @@ impl Job {
         if other.mark().is_forgotten() && self.verdict.best.is_some() && !self.acknowledged.had_proof() {
             self.bequest = Some(Box::new(HeldVerdict::new(self.verdict.clone(), self.verdict.is_unread())));
         }
-        self.verdict.merge(other, self.file.instance().map_or(if_unparsed, |it| Basis::Instance(&**it)));
+        self.verdict.merge(other, self.quick_verifier().as_deref().map_or(if_unparsed, Basis::Instance));
         let after = self.verdict.mark();
         if self.tree.is_lost() {
             self.verdict.fill_from(other, false);
-            self.file.instance().into_iter().for_each(|instance| self.verdict.read(&**instance));
+            self.read_trees(out);
         }
         if let Some(end) = after.end.filter(|_| after.end != before.end) {
             match (self.plans.end(), &mut self.alone) {
@@ -92,7 +115,7 @@ impl Job {
         }
         let complete = after.covers(other.mark());
         if !complete {
-            self.file.verify_later(other, out);
+            self.file.verify_later(other, !self.fit.is_large(), out);
         }
         complete
     }
@@ -135,12 +158,22 @@ impl Job {
         } else if !search.is_proved() {
             return self.end(EndKind::Stopped, None, out);
         }
-        match search.assemble(&*instance) {
-            Ok(best) if best.cost <= self.verdict.mark().cost => {
-                self.merge(&Verdict::of(Arc::new(best)), out);
+        // A presolve that leaves nothing to search has mostly offered its optimum already.
+        let is_all =
+            |best: &&Arc<Solution>| search.part_count() == 0 && best.cost == search.plan().fixed_cost();
+        let best = match self.verdict.verified_best().filter(is_all).filter(|_| self.fit.is_large()) {
+            Some(best) => search.plan().confirm(&[], best).map(|()| (best.clone(), None)),
+            None => search.assemble(&*instance).map(|best| {
+                let unrounded = instance.unrounded_cost_of(&best.bytes);
+                (Arc::new(best), unrounded)
+            }),
+        };
+        match best {
+            Ok((best, unrounded)) if best.cost <= self.verdict.mark().cost => {
+                self.found_whole(best, unrounded);
                 self.end(EndKind::Optimal, None, out);
             }
-            Ok(best) => {
+            Ok((best, _)) => {
                 let failure = Failure(format!("proved {}, but holds a cheaper solution", best.cost));
                 self.set_back(Activity::Conclude, failure);
             }
@@ -149,9 +182,10 @@ impl Job {
     }
 
     /// The parts' solutions are flooded anyway, so a keeper can usually build the value that it is asked to store.
+    /// A large job's is sooner fetched.
     pub fn assemble_if_short_of(&mut self, mark: Mark, out: &mut Outbox) {
         self.take_bound_of(mark);
-        if mark.cost < self.verdict.mark().cost {
+        if mark.cost < self.verdict.mark().cost && !self.fit.is_large() {
             self.assemble_best(out);
         }
     }
@@ -185,8 +219,8 @@ impl Job {
             return;
         }
         self.verdict.take_findings(left);
-        if let Some(instance) = self.file.instance().filter(|_| theirs.is_cheaper_than(mine)) {
-            self.verdict.read(&**instance);
+        if theirs.is_cheaper_than(mine) {
+            self.read_trees(out);
         }
         if theirs.is_final() {
             self.merge(left, out);
@@ -194,19 +228,22 @@ impl Job {
     }
 
     pub fn stop_at_limits(&mut self, out: &mut Outbox) {
-        let options = &self.spec.options;
-        let out_of_time = options.time_limit.is_some_and(|limit| self.elapsed(out) >= limit);
-        let close_enough = options.gap_ppm.is_some_and(|gap| {
+        let out_of_time = self.spec.options.time_limit.is_some_and(|limit| self.elapsed(out) >= limit);
+        if self.is_running() && (out_of_time || self.is_within_gap()) {
+            self.end(EndKind::Stopped, None, out);
+        }
+    }
+
+    /// Only a peer that has parsed the file can tell.
+    pub(super) fn is_within_gap(&self) -> bool {
+        self.spec.options.gap_ppm.is_some_and(|gap| {
             let (Some(upper_bound), lower_bound) = (self.best_cost(), self.standing().lower_bound) else {
                 return false;
             };
             let Some(offset) = self.file.instance().map(|instance| instance.offset()) else { return false };
             u128::from(upper_bound.saturating_sub(lower_bound.max(offset))) * 1_000_000
                 <= u128::from(upper_bound.saturating_sub(offset)) * u128::from(gap)
-        });
-        if self.is_running() && (out_of_time || close_enough) {
-            self.end(EndKind::Stopped, None, out);
-        }
+        })
     }
 
     /// Brings the verdict up to date with the parts' best solutions. It is done only when someone will look.
