@@ -75,7 +75,7 @@ impl Bounding {
                 start: open.window.start.clone(),
                 time_limit: allowance.time,
                 wanted_gap_ppm: Some(allowance.gap_ppm),
-                // After the first round nearly all prices change.
+                // After the first round nearly all prices change, unless some area is still far from its optimum.
                 may_go_on: pace.rounds > 0,
                 checkpoint: known.shown.get(&open.subproblem.name()).and_then(|own| own.checkpoint.clone()),
             };

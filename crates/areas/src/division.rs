@@ -11,6 +11,7 @@ use crate::window::Scene;
 use proof::format::Subtour;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
+use search::Cost;
 
 pub struct Division {
     pub map: Map,
@@ -95,8 +96,9 @@ impl Division {
     }
 
     /// Takes moves that were all found for the present plan. Those that are real improve it, and the rest need prices.
-    pub fn learn(&mut self, moves: Vec<(Vec<Change>, bool)>) {
-        let mut real = Vec::new();
+    /// Returns what those would gain at today's.
+    pub fn learn(&mut self, moves: Vec<(Vec<Change>, bool)>) -> Cost {
+        let (mut real, mut tempted) = (Vec::new(), 0);
         for (changes, is_relaxed) in moves {
             let cost = forest::cost_of(&self.map, &changes);
             let is_entry =
@@ -105,7 +107,7 @@ impl Division {
             if cost < 0 && entries.iter().all(|entry| self.forest.is_laid(entry.new)) {
                 real.push((cost, changes));
             } else if is_relaxed && !changes.iter().any(|change| self.shelved.contains(&change.head)) {
-                self.doubt(Move { changes, cost, entries });
+                tempted = self.doubt(Move { changes, cost, entries }).saturating_add(tempted);
             }
         }
         real.sort_by_key(|&(cost, _)| cost);
@@ -116,12 +118,15 @@ impl Division {
                 self.follow(&changes);
             }
         }
+        tempted
     }
 
-    fn doubt(&mut self, own: Move) {
+    fn doubt(&mut self, own: Move) -> Cost {
         let id = self.pool.add_move(own);
-        if self.pool.slack(id) >= 0 {
-            return self.pool.drop_move(id);
+        let slack = self.pool.slack(id);
+        if slack >= 0 {
+            self.pool.drop_move(id);
+            return 0;
         }
         self.stirred.extend(self.pool.get(id).vertices());
         let mut is_stuck = false;
@@ -130,7 +135,12 @@ impl Division {
             *count = (*count + 1) % MOST_MOVES_THROUGH_A_VERTEX;
             is_stuck |= *count == 0;
         }
-        if is_stuck { self.give_up(&[id]) } else { self.unstopped.push(id) }
+        if is_stuck {
+            self.give_up(&[id])
+        } else {
+            self.unstopped.push(id)
+        }
+        slack.unsigned_abs()
     }
 
     fn follow(&mut self, changes: &[Change]) {

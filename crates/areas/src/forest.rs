@@ -33,8 +33,8 @@ impl Forest {
         (is_rooted && cost < MUST && forest.top_down(map).len() == laid).then_some(Self { cost, ..forest })
     }
 
-    /// Mehlhorn's heuristic, for the sites' cheapest drops.
-    pub fn first(map: &Map) -> Option<Self> {
+    /// Mehlhorn's heuristic, for the cheapest drops of all sites, whether they pay or not.
+    pub fn serving_all(map: &Map) -> Option<Self> {
         let wish = |site: Vertex| match (map.prize(site), map.is_group(site)) {
             (0, _) => NONE,
             (_, true) => {
@@ -47,12 +47,16 @@ impl Forest {
             let tap = wishes[group as usize];
             wishes.get_mut(tap as usize).into_iter().for_each(|own| *own = tap);
         }
-        Self::mended(map, wishes)
+        Self::joined(map, wishes, |vertex| if map.prize(vertex) > 0 { MUST } else { 0 })
     }
 
     /// The `wishes` for each vertex's parent may hold cycles, and ways that end nowhere. It keeps all of them that it
     /// can, joins what is loose by shortest paths, and prunes the branches that do not pay. `None` if the map has no plan.
-    pub fn mended(map: &Map, mut wishes: Vec<Vertex>) -> Option<Self> {
+    pub fn mended(map: &Map, wishes: Vec<Vertex>) -> Option<Self> {
+        Self::joined(map, wishes, |vertex| map.prize(vertex))
+    }
+
+    fn joined(map: &Map, mut wishes: Vec<Vertex>, prize: impl Fn(Vertex) -> Cost) -> Option<Self> {
         let distances = lead_to_nearest(map, &mut wishes);
         let mut parents = orient(map, &spanning_streets(map, &wishes, &distances));
         let drop_of = |group: Vertex| {
@@ -66,7 +70,7 @@ impl Forest {
 
         let mut forest = Self { parents, cost: 0 };
         let order = forest.top_down(map).split_off(map.exchanges().len());
-        let mut worth = Vec::from_iter(map.vertices().map(|vertex| map.prize(vertex)));
+        let mut worth = Vec::from_iter(map.vertices().map(prize));
         for &vertex in order.iter().rev() {
             let parent = forest.parent(vertex);
             let own = &mut worth[vertex as usize];

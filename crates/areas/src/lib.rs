@@ -23,6 +23,7 @@ mod pricing;
 mod rehearsal;
 mod round;
 mod separation;
+mod sketch;
 mod subproblem;
 mod subtours;
 mod task;

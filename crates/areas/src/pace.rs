@@ -1,13 +1,17 @@
 //! What is known of each area, and how much time and how many threads its next try gets.
 
-use crate::tuning::{EASY_SITES, FIRST_GAP_PPM, LEAST_TIME, SLICE_GROWTH, THREADS_PER_DUE, TIME_PER_SITE};
+use crate::rehearsal::Terms;
+use crate::tuning::{
+    EASY_SITES, FIRST_GAP_PPM, LEAST_TIME, MOST_WINDOW_PATIENCE, REHEARSAL_PER_SLICE, SLICE_GROWTH,
+    THREADS_PER_DUE, TIME_PER_SITE,
+};
 use crate::watershed::Area;
 use proof::AreaReceipt;
 use search::Cost;
 use search::tasks::Name;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Knowledge {
@@ -75,28 +79,41 @@ impl Pace {
         Self { rounds: 0, slice: slice.max(LEAST_TIME), threads }
     }
 
-    pub fn end_round(&mut self, is_any_open: bool) {
-        if self.rounds > 0 && is_any_open {
-            self.slice = self.slice.mul_f64(SLICE_GROWTH).min(Duration::from_secs(1 << 30));
+    /// A try that ends before the solver has saved its state is lost, so no slice is shorter than the last round.
+    pub fn end_round(&mut self, took: Duration, is_any_open: bool) {
+        if is_any_open {
+            let growth = if self.rounds > 0 { SLICE_GROWTH } else { 1.0 };
+            self.slice = self.slice.mul_f64(growth).max(took);
         }
         self.rounds += 1;
     }
 
+    /// For the rehearsals before the next round.
+    pub fn terms(&self, tolerance: Cost) -> Terms {
+        let time = LEAST_TIME.max(self.slice.mul_f64(REHEARSAL_PER_SLICE[usize::from(self.rounds > 0)]));
+        let patience = MOST_WINDOW_PATIENCE.min(1 + 2 * self.rounds);
+        Terms { until: Instant::now() + time, tolerance, patience }
+    }
+
     /// For areas with so many sites, and these gaps if they are hard. The hard ones share what the others leave of the slice.
     pub fn share(&self, areas: &[(usize, Option<u32>)]) -> Vec<Allowance> {
-        let work = |is_hard: bool| {
-            let own = areas.iter().filter(|(_, gap)| gap.is_some() == is_hard);
-            own.map(|&(sites, _)| guess(sites).as_secs_f64()).sum::<f64>()
-        };
-        let (slice, easy, hard) = (self.slice.as_secs_f64(), work(false), work(true));
-        let stretch = ((slice * self.threads as f64 - easy) / hard.max(f64::MIN_POSITIVE)).max(1.0);
+        let guess = |sites: usize| guess(sites).as_secs_f64();
+        let weight = |sites: usize, gap: u32| guess(sites) * f64::from(gap).sqrt();
+        let easy: f64 = areas.iter().filter(|area| area.1.is_none()).map(|area| guess(area.0)).sum();
+        let weights: f64 = areas.iter().filter_map(|&(sites, gap)| Some(weight(sites, gap?))).sum();
+        let slice = self.slice.as_secs_f64();
+        let rest = slice * self.threads as f64 - easy;
         let allowance = |&(sites, gap): &(usize, Option<u32>)| {
-            let due = guess(sites).as_secs_f64() * if gap.is_some() { stretch } else { 1.0 };
+            let due = gap.map_or(0.0, |gap| rest * weight(sites, gap) / weights).max(guess(sites));
             // A solver gains less than in proportion to its threads.
             let wanted = if gap.is_some() { due / slice } else { (THREADS_PER_DUE * due / slice).ceil() };
             let threads = (wanted.round() as usize).clamp(1, self.threads);
             let time = Duration::from_secs_f64((due / threads as f64).min(slice));
-            Allowance { threads, time: time.max(LEAST_TIME), gap_ppm: gap.unwrap_or(FIRST_GAP_PPM) }
+            Allowance {
+                threads,
+                time: time.max(LEAST_TIME),
+                gap_ppm: gap.map_or(FIRST_GAP_PPM, |gap| gap.min(FIRST_GAP_PPM)),
+            }
         };
         areas.iter().map(allowance).collect()
     }

@@ -11,14 +11,17 @@ use crate::pace::{Knowledge, Pace};
 use crate::plan::{self, Proved};
 use crate::rehearsal::{self, Rehearsal};
 use crate::round::{Outputs, Round};
+use crate::sketch;
 use crate::tuning::{
-    LEAST_OFFER_GAP, LEAST_REHEARSAL, OWN_GAPS_PER_LOSS, REHEARSAL_PER_SLICE, ROUNDS_BEFORE_MERGES,
-    WORK_PER_OFFER,
+    COST_PER_FIRST_TEMPTATION, LEAST_OFFER_GAP, LISTEN_EVERY, OWN_GAPS_PER_LOSS, OWN_GAPS_PER_TEMPTATION,
+    ROUNDS_BEFORE_MERGES, WORK_PER_OFFER,
 };
 use rayon::ThreadPool;
 use search::{Context, Cost, Failure, Instance as _, Presolved, Slice, WORKER_STACK_BYTES};
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
 pub struct Planner {
@@ -27,6 +30,8 @@ pub struct Planner {
     known: Knowledge,
     pace: Pace,
     stage: Stage,
+    /// The plan is new all over, so the next rehearsal first improves it along all borders.
+    is_new: bool,
     born: Instant,
     /// The cost of the last plan that it offered.
     offered: Cost,
@@ -44,8 +49,7 @@ pub struct Limits {
 }
 
 enum Stage {
-    /// No round of windows begins after this time, but for conflicts.
-    Rehearsing(Rehearsal, Instant, Option<Round<rehearsal::Note>>),
+    Rehearsing(Rehearsal, Option<Round<rehearsal::Note>>),
     /// It has just given a bookmark, and the round that belongs to that comes next. It may keep the last one's areas.
     Marked(Option<Bounding>),
     Bounding(Bounding, Round<bounding::Note>),
@@ -67,10 +71,11 @@ impl Planner {
         read_beside(&instance);
         let (born, held) = (Instant::now(), context.best());
         let (own, all) = (pool.current_num_threads(), threads(context, pool));
-        let (division, sites) = pool.install(|| {
+        let settings = settings(&instance);
+        let (division, sites) = beside(pool, context, |interrupted| {
             let map = Map::new(instance);
             let held = held.and_then(|best| Forest::of_solution(&map, &best));
-            let forest = held.or_else(|| Forest::first(&map))?;
+            let forest = held.or_else(|| sketch::first_plan(&map, settings, interrupted))?;
             tracing::debug!(cost = forest.cost(), at = ?born.elapsed(), "first plan");
             let apart = (0..map.exchanges().len() as u32).collect();
             let mut division = Division::new(map, forest, apart, Vec::new());
@@ -78,15 +83,15 @@ impl Planner {
             let (areas, sites) = clustering::areas(&division.map, &division.watershed, threads);
             division.watershed.regroup(areas);
             Some((division, sites))
-        })?;
+        })??;
         let largest = sites.iter().copied().max()?;
         tracing::debug!(areas = sites.len(), largest, at = ?born.elapsed(), "divided");
         if largest as f64 > limits.most_share * sites.iter().sum::<usize>() as f64 {
             return None;
         }
         let mut own = Self::new(division, Knowledge::default(), Pace::new(&sites, all), limits);
-        own.born = born;
-        pool.install(|| own.rehearse(true));
+        (own.born, own.is_new) = (born, true);
+        pool.install(|| own.rehearse(own.division.forest.cost() / COST_PER_FIRST_TEMPTATION));
         Some(own)
     }
 
@@ -104,35 +109,39 @@ impl Planner {
     fn new(division: Division, known: Knowledge, pace: Pace, limits: Limits) -> Self {
         let (instance, stage) = (division.map.instance.clone(), Stage::Marked(None));
         let born = Instant::now();
-        Self { instance, division, known, pace, stage, born, offered: Cost::MAX, offer_due: born, limits }
-    }
-
-    /// Those of the job, for costs that have been rounded already.
-    fn settings(&self) -> Settings {
-        let mut settings = self.instance.settings();
-        (settings.rounding, settings.accepted_tolls) = (None, 0);
-        settings
+        Self {
+            instance,
+            division,
+            known,
+            pace,
+            stage,
+            is_new: false,
+            born,
+            offered: Cost::MAX,
+            offer_due: born,
+            limits,
+        }
     }
 
     pub fn step(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
         match std::mem::replace(&mut self.stage, Stage::Marked(None)) {
-            Stage::Rehearsing(rehearsal, until, Some(mut round)) => {
+            Stage::Rehearsing(mut rehearsal, Some(mut round)) => {
                 round.help(context)?;
-                let outputs = round.outputs()?;
-                self.stage = Stage::Rehearsing(rehearsal, until, outputs.is_none().then_some(round));
-                if let Some(outputs) = outputs {
-                    let may_merge = self.pace.rounds >= ROUNDS_BEFORE_MERGES;
-                    pool.install(|| rehearsal::learn(&mut self.division, outputs, may_merge));
-                    tracing::debug!(cost = self.division.forest.cost(), at = ?self.born.elapsed(), "learnt");
-                }
+                let Some(outputs) = round.outputs()? else {
+                    self.stage = Stage::Rehearsing(rehearsal, Some(round));
+                    return GO_ON;
+                };
+                let may_merge = self.pace.rounds >= ROUNDS_BEFORE_MERGES;
+                pool.install(|| rehearsal.learn(&mut self.division, outputs, may_merge));
+                self.stage = Stage::Rehearsing(rehearsal, None);
                 GO_ON
             }
-            Stage::Rehearsing(rehearsal, until, None) => self.post_windows(rehearsal, until, context, pool),
+            Stage::Rehearsing(rehearsal, None) => self.post_windows(rehearsal, context, pool),
             Stage::Marked(kept) => self.post_areas(kept, context, pool),
             Stage::Bounding(bounding, mut round) => {
                 round.help(context)?;
                 if let Some(outputs) = round.outputs()? {
-                    return self.end_areas(bounding, outputs, context, pool);
+                    return self.end_areas(bounding, (outputs, round.posted.elapsed()), context, pool);
                 }
                 self.stage = Stage::Bounding(bounding, round);
                 GO_ON
@@ -140,35 +149,32 @@ impl Planner {
         }
     }
 
-    /// A plan that is new all over is first improved along its borders.
-    fn rehearse(&mut self, is_new: bool) {
-        let share = REHEARSAL_PER_SLICE[usize::from(self.pace.rounds > 0)];
-        let time = LEAST_REHEARSAL.max(self.pace.slice.mul_f64(share));
+    fn rehearse(&mut self, tolerance: Cost) {
+        let is_new = std::mem::take(&mut self.is_new);
         if is_new {
             self.division.stir_borders();
         }
-        self.stage = Stage::Rehearsing(Rehearsal::new(is_new), Instant::now() + time, None);
+        self.stage = Stage::Rehearsing(Rehearsal::new(is_new, self.pace.terms(tolerance)), None);
     }
 
     fn post_windows(
         &mut self,
         mut rehearsal: Rehearsal,
-        until: Instant,
         context: &mut dyn Context,
         pool: &ThreadPool,
     ) -> Step {
         while pool.install(|| self.division.reprice()) {
             if context.wants_pause() || context.interrupted() {
-                self.stage = Stage::Rehearsing(rehearsal, until, None);
+                self.stage = Stage::Rehearsing(rehearsal, None);
                 return GO_ON;
             }
         }
-        let (settings, is_late) = (self.settings(), Instant::now() >= until);
-        let tasks = pool.install(|| rehearsal.tasks(&mut self.division, settings, is_late));
+        let tasks = pool.install(|| rehearsal.tasks(&mut self.division, settings(&self.instance)));
+        tracing::debug!(at = ?self.born.elapsed(), "cut");
         if tasks.is_empty() {
             return self.mark(None, context, pool);
         }
-        self.stage = Stage::Rehearsing(rehearsal, until, Some(Round::post("windows", tasks, context)));
+        self.stage = Stage::Rehearsing(rehearsal, Some(Round::post("windows", tasks, context)));
         // The first rehearsals gain little on a plan that the areas are about to replace.
         if self.offered == Cost::MAX || self.pace.rounds > 0 && Instant::now() >= self.offer_due {
             self.offer(context);
@@ -183,7 +189,7 @@ impl Planner {
     }
 
     fn post_areas(&mut self, kept: Option<Bounding>, context: &mut dyn Context, pool: &ThreadPool) -> Step {
-        let settings = self.settings();
+        let settings = settings(&self.instance);
         let bounding =
             kept.unwrap_or_else(|| pool.install(|| Bounding::new(&self.division, &mut self.known, settings)));
         let tasks = pool.install(|| bounding.tasks(&self.known, self.pace, settings));
@@ -204,7 +210,7 @@ impl Planner {
     fn end_areas(
         &mut self,
         mut bounding: Bounding,
-        outputs: Outputs<bounding::Note>,
+        (outputs, took): (Outputs<bounding::Note>, Duration),
         context: &mut dyn Context,
         pool: &ThreadPool,
     ) -> Step {
@@ -228,12 +234,13 @@ impl Planner {
         let loss = cost.saturating_sub(bound + own_gaps);
         let subtours = bounding.division.subtours.len();
         tracing::debug!(cost, bound, own_gaps, loss, subtours, at = ?self.born.elapsed(), "bounded");
-        self.pace.end_round(own_gaps > 0);
+        self.pace.end_round(took, own_gaps > 0);
+        self.is_new |= is_new;
         self.offer(context);
-        if !is_first && own_gaps > loss.saturating_mul(OWN_GAPS_PER_LOSS) {
+        if own_gaps > loss.saturating_mul(OWN_GAPS_PER_LOSS) {
             return self.mark(Some(bounding), context, pool);
         }
-        pool.install(|| self.rehearse(is_new));
+        pool.install(|| self.rehearse(own_gaps / OWN_GAPS_PER_TEMPTATION));
         GO_ON
     }
 
@@ -252,13 +259,38 @@ impl Planner {
     fn conclude(&self, bounding: Bounding) -> Result<Vec<u8>, Failure> {
         debug_assert_eq!(bounding.bound(&self.known), self.division.forest.cost());
         let solution = self.division.forest.solution(&self.division.map).ok_or_else(damaged)?;
-        let records = match self.settings().assurance {
+        let records = match settings(&self.instance).assurance {
             Assurance::Certify => plan::records(&bounding.division, bounding.certificates(&self.known))?,
             _ => Vec::new(),
         };
         let receipts = bounding.receipts(&self.known);
         Ok(Proved { solution, receipts, records, division: bounding.division }.encode())
     }
+}
+
+/// Those of the job, for costs that have been rounded already.
+fn settings(instance: &steiner::Instance) -> Settings {
+    let mut settings = instance.settings();
+    (settings.rounding, settings.accepted_tolls) = (None, 0);
+    settings
+}
+
+/// Runs long work on the pool, while this thread listens to the context.
+fn beside<T: Send>(
+    pool: &ThreadPool,
+    context: &dyn Context,
+    work: impl FnOnce(&(dyn Fn() -> bool + Sync)) -> T + Send,
+) -> Option<T> {
+    let (is_interrupted, (done, result)) = (&AtomicBool::new(false), mpsc::channel());
+    pool.in_place_scope(|scope| {
+        scope.spawn(move |_| _ = done.send(work(&|| is_interrupted.load(Relaxed))));
+        loop {
+            match result.recv_timeout(LISTEN_EVERY) {
+                Err(RecvTimeoutError::Timeout) => is_interrupted.store(context.interrupted(), Relaxed),
+                ended => return ended.ok(),
+            }
+        }
+    })
 }
 
 /// Of all machines that would take its tasks.

@@ -8,12 +8,14 @@ use crate::moves;
 use crate::round::Outputs;
 use crate::subtours::distinct;
 use crate::task::{self, Order, Solved};
-use crate::tuning::{JOINT_HOPS, SPOT_HOPS, STRIP_HOPS, WINDOW_TIME};
+use crate::tuning::{JOINT_HOPS, QUIET_ROUNDS, SPOT_HOPS, STRIP_HOPS, WINDOW_TIME};
 use crate::watershed::Area;
 use crate::window::Window;
 use rayon::prelude::*;
+use search::Cost;
 use search::tasks::{Block, Task};
 use std::collections::BTreeMap;
+use std::time::Instant;
 use steiner::{Assurance, Settings};
 
 pub struct Rehearsal {
@@ -21,6 +23,17 @@ pub struct Rehearsal {
     is_joint: bool,
     /// Where a move may pay, that no wide window has looked at since.
     unseen: Vec<Vertex>,
+    terms: Terms,
+    /// What the moves of each round would have gained, had no prices stopped them. The bound loses about that.
+    temptations: Vec<Cost>,
+}
+
+pub struct Terms {
+    /// It ends at this time, or once its moves gain no more than `tolerance`.
+    pub until: Instant,
+    pub tolerance: Cost,
+    /// So many times the least time of a window.
+    pub patience: u32,
 }
 
 pub struct Note {
@@ -43,17 +56,22 @@ impl Wish {
 }
 
 impl Rehearsal {
-    pub fn new(is_joint: bool) -> Self {
-        Self { is_joint, unseen: Vec::new() }
+    pub fn new(is_joint: bool, terms: Terms) -> Self {
+        Self { is_joint, unseen: Vec::new(), terms, temptations: Vec::new() }
+    }
+
+    fn is_over(&self) -> bool {
+        let is_small = |last: &[Cost; QUIET_ROUNDS]| last.iter().all(|&gain| gain < self.terms.tolerance);
+        self.temptations.last_chunk().is_some_and(is_small) || Instant::now() >= self.terms.until
     }
 
     /// The next round's tasks. There are none once no window has anything left to find.
-    /// When it `is_late` they are only for conflicts, which a bookmark would lose, and a whole round find again.
-    pub fn tasks(&mut self, division: &mut Division, settings: Settings, is_late: bool) -> Vec<(Task, Note)> {
+    /// When it is over they are only for conflicts, which a bookmark would lose, and a whole round find again.
+    pub fn tasks(&mut self, division: &mut Division, settings: Settings) -> Vec<(Task, Note)> {
         let mut wishes = if std::mem::take(&mut self.is_joint) {
             let seeds = by_area(division, distinct(division.stirred.iter().copied()));
             seeds.into_values().map(|seeds| Wish::new(None, seeds, JOINT_HOPS)).collect()
-        } else if is_late {
+        } else if self.is_over() {
             division.stirred.append(&mut self.unseen);
             Vec::new()
         } else {
@@ -67,10 +85,11 @@ impl Rehearsal {
         };
         wishes.extend(division.conflicts.drain(..).map(joint));
         let (division, settings) = (&*division, settings.with_assurance(Assurance::Plain));
+        let patience = self.terms.patience;
         let tasks = |Wish { area, seeds, hops, mut conflict }| {
             let windows = division.scene(area).around(&seeds, hops, conflict.is_none());
             windows.into_iter().map(move |(subproblem, window)| {
-                let time_limit = WINDOW_TIME.0 + WINDOW_TIME.1 * subproblem.site_count() as u32;
+                let time_limit = (WINDOW_TIME.0 + WINDOW_TIME.1 * subproblem.site_count() as u32) * patience;
                 let order = Order {
                     settings,
                     start: window.start.clone(),
@@ -98,29 +117,32 @@ impl Rehearsal {
         let spots = spots.into_iter().map(|(area, seeds)| Wish::new(Some(area), seeds, SPOT_HOPS));
         spots.chain(strips).collect()
     }
-}
 
-/// Unless it `may_merge`, a conflict that no better plan ends is left in the gap for now.
-pub fn learn(division: &mut Division, outputs: Outputs<Note>, may_merge: bool) {
-    let split = |(note, solved): (Note, Option<Solved>)| {
-        let changes = solved.map(|solved| note.window.changes(&solved.parents(&note.window.start)));
-        (moves::split(&division.forest, &changes.unwrap_or_default()), note)
-    };
-    let (mut all, mut lasting) = (Vec::new(), Vec::new());
-    for (moves, note) in outputs.into_par_iter().map(split).collect::<Vec<(Vec<Vec<Change>>, Note)>>() {
-        if let Some(conflict) = note.conflict {
-            let is_better = moves.iter().any(|changes| forest::cost_of(&division.map, changes) < 0);
-            if is_better || may_merge {
-                division.stirred.extend(&conflict.vertices);
-                lasting.extend((!is_better).then_some(conflict));
-            } else {
-                division.shelved.extend(conflict.vertices);
+    /// Unless it `may_merge`, a conflict that no better plan ends is left in the gap for now.
+    pub fn learn(&mut self, division: &mut Division, outputs: Outputs<Note>, may_merge: bool) {
+        let split = |(note, solved): (Note, Option<Solved>)| {
+            let changes = solved.map(|solved| note.window.changes(&solved.parents(&note.window.start)));
+            (moves::split(&division.forest, &changes.unwrap_or_default()), note)
+        };
+        let (mut all, mut lasting) = (Vec::new(), Vec::new());
+        for (moves, note) in outputs.into_par_iter().map(split).collect::<Vec<(Vec<Vec<Change>>, Note)>>() {
+            if let Some(conflict) = note.conflict {
+                let is_better = moves.iter().any(|changes| forest::cost_of(&division.map, changes) < 0);
+                if is_better || may_merge {
+                    division.stirred.extend(&conflict.vertices);
+                    lasting.extend((!is_better).then_some(conflict));
+                } else {
+                    division.shelved.extend(conflict.vertices);
+                }
             }
+            all.extend(moves.into_iter().map(|changes| (changes, note.is_relaxed)));
         }
-        all.extend(moves.into_iter().map(|changes| (changes, note.is_relaxed)));
+        let is_relaxed = all.iter().any(|&(_, is_relaxed)| is_relaxed);
+        let tempted = division.learn(all);
+        self.temptations.extend(is_relaxed.then_some(tempted));
+        lasting.iter().for_each(|conflict| division.merge(conflict));
+        tracing::debug!(cost = division.forest.cost(), tempted, "learnt");
     }
-    division.learn(all);
-    lasting.iter().for_each(|conflict| division.merge(conflict));
 }
 
 fn by_area(division: &Division, vertices: Vec<Vertex>) -> BTreeMap<Area, Vec<Vertex>> {

@@ -12,7 +12,7 @@ pub struct Round<Note> {
     batch: Batch,
     notes: Vec<Note>,
     kind: &'static str,
-    posted: Instant,
+    pub posted: Instant,
 }
 
 /// `None` in place of a solution means that the subproblem was refused.

@@ -1,7 +1,8 @@
 //! An area, or a window of the map, as an instance of its own. Its vertex 0 stands for all that feeds it.
 
+use crate::forest::directed_from;
 use crate::map::{MUST, NONE, Vertex};
-use search::Cost;
+use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
 use std::fmt::Write;
 
@@ -50,6 +51,14 @@ impl Subproblem {
             edge.map(|edge| self.edges[edge].1).or(site.prize).unwrap_or(MUST)
         };
         (1..).zip(&self.vertices).zip(parents).map(cost).fold(0, Cost::saturating_add)
+    }
+
+    /// Each vertex's parent in a solution of the `instance` that was read from its file.
+    pub fn parents(&self, instance: &steiner::Instance, solution: &Solution) -> Option<Vec<Vertex>> {
+        let count = self.vertices.len() + 1;
+        let ends = instance.edges_of(&solution.bytes)?.into_iter().map(|(from, to, _)| [from - 1, to - 1]);
+        let ends = Vec::from_iter(ends.filter(|ends| ends.iter().all(|&end| (end as usize) < count)));
+        Some(directed_from(count, &[ROOT], &ends).split_off(1))
     }
 
     /// That plan as the section that comes before a file.

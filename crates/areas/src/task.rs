@@ -1,9 +1,8 @@
 //! Solves one subproblem, on any machine, as `solve` would.
 
 use crate::codec::{decode, encode};
-use crate::forest::directed_from;
 use crate::map::Vertex;
-use crate::subproblem::{ROOT, Subproblem};
+use crate::subproblem::Subproblem;
 use crate::tuning::{OVERTIME, PATIENCE};
 use local::{Checkpoint, Options, Run};
 use proof::AreaReceipt;
@@ -26,7 +25,7 @@ pub struct Order {
     pub time_limit: Duration,
     /// It goes into overtime while its gap is wider. A window is solved only for its plan, and has none.
     pub wanted_gap_ppm: Option<u32>,
-    /// Whether a checkpoint is wanted, if it stays open.
+    /// Whether a checkpoint is wanted, if it stays open though it has the wanted gap.
     pub may_go_on: bool,
     /// Where an earlier try stopped, if any did.
     pub checkpoint: Option<Checkpoint>,
@@ -105,13 +104,7 @@ fn solve(
     let view = run.view();
     let cost = view.best.as_ref().map_or_else(|| subproblem.cost(&order.start), |best| own(best.cost));
     let bound = own(view.lower_bound);
-    let edges = view.best.and_then(|best| instance.edges_of(&best.bytes));
-    let parents = edges.map_or_else(Vec::new, |edges| {
-        let count = subproblem.vertices.len() + 1;
-        let ends = edges.into_iter().map(|(from, to, _)| [from - 1, to - 1]);
-        let ends = Vec::from_iter(ends.filter(|ends| ends.iter().all(|&end| (end as usize) < count)));
-        directed_from(count, &[ROOT], &ends).split_off(1)
-    });
+    let parents = view.best.and_then(|best| subproblem.parents(&instance, &best)).unwrap_or_default();
     let reading = instance.checkers_reading().transpose()?;
     let mut certificate = run.preamble(&|| !interrupted())?.unwrap_or_default();
     if let Some(archive) = archive.filter(|_| !certificate.is_empty()) {
@@ -122,7 +115,8 @@ fn solve(
         let sites = subproblem.site_count();
         tracing::debug!(sites, threads, cost, gap = cost - bound, limit = ?order.time_limit, took = ?began.elapsed(), "an area is open");
     }
-    let goes_on = order.may_go_on && bound < cost && !is_certified;
+    let goes_on =
+        (order.may_go_on || order.wanted_gap_ppm.is_some_and(lacks_bound)) && bound < cost && !is_certified;
     Ok(Some(Solved {
         changed: (0..).zip(parents).filter(|&(at, new)| order.start.get(at as usize) != Some(&new)).collect(),
         cost,

@@ -24,8 +24,8 @@ pub const MOST_SITES: usize = 250_000;
 pub const EASY_SITES: usize = 8000;
 pub const TIME_PER_SITE: [Duration; 2] = [Duration::from_micros(300), Duration::from_micros(1200)];
 pub const LEAST_TIME: Duration = Duration::from_secs(2);
-/// An area may take so many times its limit to reach the gap that it had before, or at first this one.
-pub const OVERTIME: u32 = 4;
+/// An area may take so many times its limit to reach the gap that it had before, and at least this one.
+pub const OVERTIME: u32 = 6;
 pub const FIRST_GAP_PPM: u32 = 2000;
 /// How long a solver that is out of time may take to stop.
 pub const PATIENCE: Duration = Duration::from_secs(3);
@@ -36,11 +36,19 @@ pub const SLICE_GROWTH: f64 = 1.5;
 /// New prices make a hard area start again. So they wait while the areas' own gaps are so many times what the old ones lose.
 pub const OWN_GAPS_PER_LOSS: Cost = 3;
 /// A window that is not solved in the first time, and the second for each site, still gives its best moves.
-pub const WINDOW_TIME: (Duration, Duration) = (Duration::from_millis(300), Duration::from_micros(300));
+pub const WINDOW_TIME: (Duration, Duration) = (Duration::from_millis(100), Duration::from_micros(60));
+/// Later rehearsals must miss no move, so their windows get up to so many times as long.
+pub const MOST_WINDOW_PATIENCE: u32 = 5;
 
-/// Rehearsals get this share of a round's time before the first, and before any other.
-pub const REHEARSAL_PER_SLICE: [f64; 2] = [0.2, 0.5];
-pub const LEAST_REHEARSAL: Duration = Duration::from_secs(1);
+/// Rehearsals take at most this share of a round's time before the first, and before any other.
+pub const REHEARSAL_PER_SLICE: [f64; 2] = [0.25, 1.5];
+/// They end sooner, after so many rounds whose moves gain less than this part of the areas' own gaps.
+/// Before the first round, whose plans undo much of their work, it is a part of the cost.
+pub const QUIET_ROUNDS: usize = 2;
+pub const OWN_GAPS_PER_TEMPTATION: Cost = 25;
+pub const COST_PER_FIRST_TEMPTATION: Cost = 5000;
+/// For a cancel, during the planner's own long steps.
+pub const LISTEN_EVERY: Duration = Duration::from_millis(20);
 /// An offer is verified and sent to other machines. The next waits so many times as long as it took, and at least so long.
 pub const WORK_PER_OFFER: u32 = 8;
 pub const LEAST_OFFER_GAP: Duration = Duration::from_secs(2);

@@ -501,6 +501,11 @@ impl Instance {
         Some(edges.map(|edge| self.model.graph.edges()[edge as usize].ends).collect())
     }
 
+    /// A fair solution in a few passes over the graph, on this thread.
+    pub fn first_solution(&self, stop: &dyn Fn() -> bool) -> Option<Solution> {
+        presolve::first_solution(&self.source(), stop)
+    }
+
     /// Whether any tree joins the terminals.
     pub fn is_feasible(&self) -> bool {
         self.model.graph.is_feasible()

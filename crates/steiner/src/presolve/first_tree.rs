@@ -9,13 +9,19 @@ use crate::tuning::{
     FIRST_TREE_DROP_WEIGHT, FIRST_TREE_EDGES_PER_TERMINAL, FIRST_TREE_MOST_AWAITED_SITES,
     FIRST_TREE_MOST_ROUNDS,
 };
-use crate::{Settings, Technique};
+use crate::{Settings, Technique, bitmap};
+use search::Solution;
 
 /// In about the time of reading the file. `None` if the terminals cannot be joined.
 pub(super) fn grow(source: &Source) -> Option<Tree> {
     let (tree, model) = (construct(&source.graph), &source.model);
     tree.filter(|tree| model.ceiling.is_none() || model.admits(tree))
         .or_else(|| model.ceiling.as_deref().cloned())
+}
+
+/// A grown tree, after one round of local search.
+pub(crate) fn first_solution(source: &Source, stop: &dyn Fn() -> bool) -> Option<Solution> {
+    bitmap::solution(&source.graph, &heuristic::one_round(&source.graph, grow(source)?, stop))
 }
 
 /// Offers each tree as it comes, and returns the best.

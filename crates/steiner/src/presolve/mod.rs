@@ -26,6 +26,7 @@ use crate::tuning::{
     SLICE_WORK, WORK_BETWEEN_SAVES,
 };
 use crate::{Settings, Technique};
+pub(crate) use first_tree::first_solution;
 use progress::Progress;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
