@@ -17,12 +17,13 @@ pub(crate) fn solution(graph: &Graph, tree: &Tree) -> Option<Solution> {
 
 /// `None` if the bytes, which may be anything, are not a solution.
 pub(crate) fn tree_of(graph: &Graph, bytes: &[u8]) -> Option<Tree> {
+    Tree::spanning(graph, &unpack(graph, bytes)?)
+}
+
+pub(crate) fn unpack(graph: &Graph, bytes: &[u8]) -> Option<Vec<bool>> {
     let vertices = graph.vertex_count();
-    if bytes.len() != vertices.div_ceil(8) {
-        return None;
-    }
-    let chosen: Vec<bool> = (0..vertices).map(|vertex| bytes[vertex / 8] >> (vertex % 8) & 1 == 1).collect();
-    Tree::spanning(graph, &chosen)
+    let is_chosen = |vertex: usize| bytes[vertex / 8] >> (vertex % 8) & 1 == 1;
+    (bytes.len() == vertices.div_ceil(8)).then(|| (0..vertices).map(is_chosen).collect())
 }
 
 /// The vertices that `edges` join to the terminals. Their tree costs no more than the edges do.

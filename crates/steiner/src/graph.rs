@@ -1,6 +1,7 @@
 //! The immutable graph that bounds, heuristics and the search all read.
 
 use crate::disjoint_sets::DisjointSets;
+use rayon::prelude::*;
 use search::Cost;
 use std::sync::{Arc, OnceLock};
 
@@ -93,7 +94,30 @@ pub(crate) type Span = (EdgeId, [Vertex; 2]);
 
 impl Graph {
     /// Edges keep their order, so an [`EdgeId`] indexes `edges`. All ends and terminals must be in range.
-    pub fn new(vertices: usize, edges: Vec<Edge>, mut terminals: Vec<Vertex>) -> Self {
+    pub fn new(vertices: usize, edges: Vec<Edge>, terminals: Vec<Vertex>) -> Self {
+        Self::on_threads(vertices, edges, terminals, 1)
+    }
+
+    /// Whether a file's graph is read and priced on all threads. That is from about 400,000 premises on.
+    pub(crate) fn is_large(edges: &[Edge]) -> bool {
+        edges.len() >= 1 << 21
+    }
+
+    /// The same as [`Self::new`], for a file's own.
+    pub(crate) fn of_file(vertices: usize, edges: Vec<Edge>, terminals: Vec<Vertex>) -> Self {
+        /// Each reads all the edges, so the memory's speed is the limit beyond that.
+        const MOST_THREADS: usize = 12;
+        let threads = if Self::is_large(&edges) { rayon::current_num_threads().min(MOST_THREADS) } else { 1 };
+        Self::on_threads(vertices, edges, terminals, threads)
+    }
+
+    /// Each thread lists the neighbours of one range of vertices.
+    pub(crate) fn on_threads(
+        vertices: usize,
+        edges: Vec<Edge>,
+        mut terminals: Vec<Vertex>,
+        threads: usize,
+    ) -> Self {
         terminals.sort_unstable();
         terminals.dedup();
         let mut roles = vec![Role::Junction; vertices];
@@ -107,13 +131,33 @@ impl Graph {
         for vertex in 0..vertices {
             first[vertex + 1] += first[vertex];
         }
-        let mut next = first.clone();
-        let mut neighbours = vec![Neighbour { vertex: 0, edge: 0, cost: 0 }; 2 * edges.len()];
-        for (edge, &Edge { ends: [a, b], cost }) in (0..).zip(&edges) {
-            for (from, vertex) in [(a, b), (b, a)] {
-                neighbours[next[from as usize] as usize] = Neighbour { vertex, edge, cost };
-                next[from as usize] += 1;
+        let list = |(range, own): (std::ops::Range<usize>, &mut [Neighbour])| {
+            let mut next =
+                Vec::from_iter(first[range.clone()].iter().map(|place| place - first[range.start]));
+            for (edge, &Edge { ends: [a, b], cost }) in (0..).zip(&edges) {
+                for (from, vertex) in [(a, b), (b, a)] {
+                    if let Some(next) = next.get_mut((from as usize).wrapping_sub(range.start)) {
+                        own[*next as usize] = Neighbour { vertex, edge, cost };
+                        *next += 1;
+                    }
+                }
             }
+        };
+        let (blank, mut neighbours) = (Neighbour { vertex: 0, edge: 0, cost: 0 }, Vec::new());
+        if threads == 1 {
+            neighbours = vec![blank; 2 * edges.len()];
+            list((0..vertices, &mut neighbours));
+        } else {
+            neighbours.par_extend(rayon::iter::repeat_n(blank, 2 * edges.len()));
+            let start = |part: usize| {
+                first.partition_point(|&place| (place as usize) < 2 * edges.len() * part / threads)
+            };
+            let (ranges, mut rest) =
+                ((0..threads).map(|part| start(part)..start(part + 1)), &mut neighbours[..]);
+            let parts = ranges.filter_map(|own| {
+                Some((own.clone(), rest.split_off_mut(..(first[own.end] - first[own.start]) as usize)?))
+            });
+            Vec::from_iter(parts).into_par_iter().for_each(list);
         }
         Self { edges, terminals, roles, first, neighbours, cheapest_first: OnceLock::new() }
     }

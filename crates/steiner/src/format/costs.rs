@@ -217,7 +217,7 @@ impl StatedGraph<'_> {
 
     fn counted_in(&self, places: u32) -> Counted {
         let terminals = [&self.terminals[..], &self.roots].concat();
-        let graph = Arc::new(Graph::new(self.vertices, self.edges.counted_in(places), terminals));
+        let graph = Arc::new(Graph::of_file(self.vertices, self.edges.counted_in(places), terminals));
         let prize = |&StatedPrize { site, prize, .. }: &StatedPrize| Prize {
             site,
             cost: units(prize, places),

@@ -8,6 +8,7 @@ mod exact;
 mod fault;
 mod file;
 pub(crate) mod in_pieces;
+mod large;
 mod limits;
 mod line;
 mod model;

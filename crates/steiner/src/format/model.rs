@@ -6,6 +6,7 @@
 //!
 //! The checker builds the same graph, vertex for vertex, from the rules in `docs/reference/certificate.md`.
 
+use super::large::{self, Forest};
 use super::tariff::Tariff;
 use super::{Sites, disguise, penalties};
 use crate::bitmap;
@@ -16,6 +17,7 @@ use crate::radius::radius;
 use crate::share::lock;
 use proof::format::Leaf;
 use search::Cost;
+use smallvec::SmallVec;
 use std::panic::UnwindSafe;
 use std::sync::{Arc, LazyLock, Mutex};
 
@@ -90,11 +92,11 @@ impl Model {
         let Builder { vertices, mut edges, roles, offset, mut simplest, homes, tolls, root, .. } = builder;
         drop(homes);
         edges.shrink_to_fit();
-        let graph = Graph::new(vertices, edges, roles.iter().map(|&(terminal, _)| terminal).collect())
+        let graph = Graph::of_file(vertices, edges, roles.iter().map(|&(terminal, _)| terminal).collect())
             .with_roles(roles);
         simplest.resize(vertices, false);
         graph.terminals().iter().for_each(|&terminal| simplest[terminal as usize] = true);
-        let ceiling = Tree::spanning(&graph, &simplest).map(Arc::new);
+        let ceiling = large::spanning(&graph, &simplest).map(Arc::new);
         // With no prizes the hub only repeats the file's first group. As one more group, it is no root for all else.
         let is_idle = graph.role(hub) == Role::HangingHub && sites.prizes.iter().all(|prize| prize.cost == 0);
         let witness = is_idle.then(|| disguise::at_most_one_of(&graph, hub, graph.neighbours(hub))).flatten();
@@ -117,7 +119,7 @@ impl Model {
         if let Some((_, tree)) = lock(&self.last_read).as_ref().filter(|(last, _)| **last == *bytes) {
             return Some(tree.clone());
         }
-        let tree = bitmap::tree_of(&self.graph, bytes)?;
+        let tree = large::spanning(&self.graph, &bitmap::unpack(&self.graph, bytes)?)?;
         *lock(&self.last_read) = Some((bytes.into(), tree.clone()));
         Some(tree)
     }
@@ -180,15 +182,24 @@ impl<'a> Builder<'a> {
         let between_roots = sites.roots.windows(2).map(|pair| Edge { ends: [pair[0], pair[1]], cost: 0 });
         let mut lines: Vec<Edge> =
             file.edges().iter().filter(trunk).copied().chain(between_roots.clone()).collect();
-        lines.sort_unstable_by_key(|edge| edge.cost);
-        let mut sets = DisjointSets::new(file.vertex_count());
-        let forest = capped_sum(lines.iter().filter(|edge| sets.join(edge.ends)).map(|edge| edge.cost));
+        let large = Graph::is_large(file.edges()).then(|| Forest::of(file.vertex_count(), &lines, |_| true));
+        let (forest, mut sets) = match &large {
+            Some(Forest { edges, roots }) => (
+                capped_sum(edges.iter().map(|&edge| lines[edge as usize].cost)),
+                DisjointSets::of(roots.clone()),
+            ),
+            None => {
+                lines.sort_unstable_by_key(|edge| edge.cost);
+                let mut sets = DisjointSets::new(file.vertex_count());
+                (capped_sum(lines.iter().filter(|edge| sets.join(edge.ends)).map(|edge| edge.cost)), sets)
+            }
+        };
         let homes = homes(file, &is_group, &mut sets);
 
         let is_home = |vertex: Vertex| homes[vertex as usize].is_some();
         let drop = |&group: &Vertex| {
             let drops = file.neighbours(group).iter().filter(|next| is_home(next.vertex));
-            let mut drops: Vec<_> = drops.map(|next| (next.vertex, next.cost)).collect();
+            let mut drops: SmallVec<[_; 8]> = drops.map(|next| (next.vertex, next.cost)).collect();
             // Of parallel edges only the cheapest counts.
             drops.sort_unstable();
             drops.dedup_by_key(|&mut (place, _)| place);
@@ -209,14 +220,16 @@ impl<'a> Builder<'a> {
             file,
             sites,
             root,
-            tolls: Tariff::new(leaves, root.is_some(), forest, dear, || detour(file, sites, &homes, lines)),
+            tolls: Tariff::new(leaves, root.is_some(), forest, dear, |least| {
+                detour(file, sites, &homes, (lines, large), least)
+            }),
             simplest,
             vertices: file.vertex_count(),
             edges: Vec::new(),
             roles: file
                 .terminals()
                 .iter()
-                .map(|&at| (at, if sites.is_group(at) { Role::Group } else { Role::Terminal }))
+                .map(|&at| (at, if is_group[at as usize] { Role::Group } else { Role::Terminal }))
                 .collect(),
             offset: 0,
             homes,
@@ -314,7 +327,14 @@ fn places(file: &Graph, sites: &Sites, homes: &[Option<Vertex>], site: Vertex) -
 }
 
 /// More than a tree gains by one more toll: a way across its home, and the prizes of all homes but the richest.
-fn detour(file: &Graph, sites: &Sites, homes: &[Option<Vertex>], mut lines: Vec<Edge>) -> Cost {
+/// If that is no more than `least`, so is the result.
+fn detour(
+    file: &Graph,
+    sites: &Sites,
+    homes: &[Option<Vertex>],
+    (mut lines, forest): (Vec<Edge>, Option<Forest>),
+    least: Cost,
+) -> Cost {
     let mut names = homes.iter().flatten();
     if !file.terminals().is_empty() && names.next().is_some_and(|first| names.any(|name| name != first)) {
         return TOO_DEAR;
@@ -328,8 +348,13 @@ fn detour(file: &Graph, sites: &Sites, homes: &[Option<Vertex>], mut lines: Vec<
         own.iter().for_each(|&home| stakes[home as usize] = capped_sum([stakes[home as usize], prize.cost]));
     }
     stakes.iter_mut().max().into_iter().for_each(|richest| *richest = 0);
+    let stakes = capped_sum(stakes);
+    let with = |across: Cost| capped_sum([stakes, 1, 2 * across]);
+    if forest.is_some_and(|forest| with(forest.diameter(&lines)) <= least) {
+        return least;
+    }
     lines.retain(|line| homes[line.ends[0] as usize].is_some());
-    capped_sum(stakes.into_iter().chain([1, 2 * radius(homes.len(), lines)]))
+    with(radius(homes.len(), lines))
 }
 
 /// Names the sets of vertices that can serve every terminal. Groups are in none.

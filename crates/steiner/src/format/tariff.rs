@@ -17,13 +17,13 @@ pub(super) struct Tariff {
 
 impl Tariff {
     /// `forest` spans all the lines, and `dear` is more than the simplest plan costs. A tree gains less than `detour` by
-    /// one more toll.
+    /// one more toll. That is given a height below which it makes no difference.
     pub fn new(
         leaves: usize,
         has_root: bool,
         forest: Cost,
         dear: Cost,
-        detour: impl FnOnce() -> Cost,
+        detour: impl FnOnce(Cost) -> Cost,
     ) -> Self {
         let (leaves, whole) = (leaves as Cost, capped_sum([forest, dear]));
         let times = |unit: Cost| move |count: Cost| TOO_DEAR.min(count * unit);
@@ -33,7 +33,8 @@ impl Tariff {
         }
         let (shares, enough) = if has_root { ([1, 0], dear) } else { ([9, 8], whole) };
         // The higher they are, the poorer a tree must be to pass through a site.
-        let unit = enough.min(detour()).max(TOO_DEAR / 2 / (shares[0] * leaves + shares[1]));
+        let least = TOO_DEAR / 2 / (shares[0] * leaves + shares[1]);
+        let unit = if enough <= least { least } else { enough.min(detour(least)).max(least) };
         let [leaf, hub] = shares.map(times(unit));
         Self { leaf, hub, ferry: unit, is_lean: true }
     }
