@@ -42,7 +42,10 @@ impl Input {
 
     /// Only for its own numbers and its map. It cannot be solved.
     pub fn read_map(path: &Path) -> Result<Self> {
-        let bytes = Self::text(path)?;
+        Self::parse_map(path, Self::text(path)?)
+    }
+
+    pub fn parse_map(path: &Path, bytes: Vec<u8>) -> Result<Self> {
         let loaded = Loaded::read(&bytes).with_context(|| path.display().to_string())?;
         Ok(Self::new(path, bytes, loaded))
     }

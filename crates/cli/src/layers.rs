@@ -65,6 +65,11 @@ impl Opened {
         &self.files[0].1
     }
 
+    /// It is empty from then on.
+    pub fn forget(&mut self) {
+        self.files[0].1 = Vec::new();
+    }
+
     pub fn dataset(&self) -> Dataset<'_> {
         let mut companions: Vec<_> = self.files.iter().map(|(name, bytes)| Source { name, bytes }).collect();
         let path = self.path.is_file().then_some(&*self.path);
@@ -87,6 +92,10 @@ impl Opened {
 
     /// A plan has none. Between them may be other objects, such as the difference that `what-if` prints.
     pub fn answers(&self) -> Vec<Answer> {
+        // Nearly always there is only the one, which is then read once.
+        if let Ok(answer) = serde_json::from_slice(self.bytes()) {
+            return vec![answer];
+        }
         self.objects()
             .map_while(Result::ok)
             .filter_map(|object| serde_json::from_str(object.get()).ok())

@@ -16,6 +16,7 @@ mod input;
 mod keys;
 mod layers;
 mod logging;
+mod map;
 mod no_threads;
 mod output;
 mod plan_files;

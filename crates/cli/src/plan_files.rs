@@ -2,13 +2,14 @@
 
 use crate::exit::Exit;
 use crate::formats;
+use crate::map::{Drawn, Map};
 use crate::{output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::Answer;
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use maps::Atlas;
-use maps::gis::write;
-use maps::plan::{Detail, Plan};
+use maps::gis::write::{self, Table};
+use maps::plan::{Bill, Country, Detail, Plan};
 use peer::loader::Loaded;
 use std::io::stdout;
 use std::path::PathBuf;
@@ -129,7 +130,7 @@ impl PlanFiles {
     }
 
     /// It is called before any waiting, so that a plan that cannot be written is refused at once.
-    pub fn atlas(&self, file: &[u8], loaded: &Loaded, as_json: bool) -> Result<Option<Atlas>> {
+    pub fn map(&self, file: &[u8], loaded: &Loaded, as_json: bool) -> Result<Option<Map>> {
         let has_prizes = loaded.file().is_some_and(|instance| !instance.sites().prizes.is_empty());
         let (detail, is_asked) = (self.detail()?, self.has_detail());
         let shows_bill = !as_json && (has_prizes || is_asked || maps::is_of_roads(file));
@@ -137,11 +138,24 @@ impl PlanFiles {
             self.warn_of_idle_detail();
             return Ok(None);
         }
+        if self.draws_by_districts(file)? {
+            return Ok(Some(Map::InPieces(self.country(file.to_vec())?)));
+        }
         if let Some(instance) = loaded.file() {
             detail.check(instance)?;
         }
         let atlas = loaded.atlas(file)?.in_detail(detail);
-        self.prepare(&atlas).map(|()| Some(atlas))
+        self.prepare(&atlas).map(|()| Some(Map::Whole(atlas.into())))
+    }
+
+    pub fn draws_by_districts(&self, file: &[u8]) -> Result<bool> {
+        Ok(Country::is_one(file, &self.detail()?))
+    }
+
+    /// Of such a file. It can give every kind of plan.
+    pub fn country(&self, file: Vec<u8>) -> Result<Country> {
+        let country = Country::new(file, self.detail()?)?;
+        self.make_folder().map(|()| country)
     }
 
     /// Refuses what this map cannot give, and makes the folder.
@@ -160,25 +174,54 @@ impl PlanFiles {
         ] {
             ensure!(path.is_none() || atlas.has_coordinates(), "--{flag} needs an instance with coordinates");
         }
-        if let Some(folder) = folder {
+        self.make_folder()
+    }
+
+    fn make_folder(&self) -> Result<()> {
+        if let Some(Layers { folder, .. }) = &self.layers {
             durable::create_folder(folder, 0o777).with_context(|| folder.display().to_string())?;
         }
         Ok(())
     }
 
     /// Writes the files and prints the answer. A plan that cannot be drawn or written does not cost the answer.
-    pub fn deliver(&self, atlas: Option<&Atlas>, answer: &Answer, as_json: bool) -> Result<()> {
-        let is_of_roads = atlas.is_some_and(Atlas::is_of_roads);
+    pub fn deliver(&self, map: Option<&Map>, answer: &Answer, as_json: bool) -> Result<()> {
+        self.deliver_with(
+            map.is_some_and(Map::is_of_roads),
+            map.map(|map| || map.draw(answer)),
+            answer,
+            as_json,
+        )
+    }
+
+    pub fn deliver_with(
+        &self,
+        is_of_roads: bool,
+        draw: Option<impl FnOnce() -> Result<Drawn>>,
+        answer: &Answer,
+        as_json: bool,
+    ) -> Result<()> {
         // Along roads, vertex numbers tell a planner nothing.
         let edges = answer.edges.as_deref().filter(|_| !is_of_roads && !self.no_edges).unwrap_or_default();
         let (mut plan, mut written) = (None, Ok(()));
-        if let Some(atlas) = atlas {
+        if let Some(draw) = draw {
             let mut bare = Vec::new();
             match as_json {
                 true => bare = (serde_json::to_string(answer)? + "\n").into(),
                 false => show::write_answer(&mut bare, answer, edges)?,
             }
-            let draw = || self.write(plan.insert(atlas.plan_of_its_job(answer)));
+            let draw = || {
+                let own = draw().context("the plan cannot be drawn")?;
+                let written;
+                (plan, written) = match own {
+                    Drawn::Spooled(own) if !self.needs_all_rows() => {
+                        summed_up(self.write_in_slabs(&own), own)
+                    }
+                    Drawn::Spooled(own) => self.written(own.unpacked()),
+                    Drawn::Whole(own) => self.written(own),
+                };
+                written
+            };
             written = Exit::after(answer.status).worst(Exit::BadInput).unless_it_fits(bare, NO_ROOM, draw);
         }
         if let Some(plan) = &plan {
@@ -193,45 +236,71 @@ impl PlanFiles {
         }
         // If the plan could not be written, its edges are the only copy of the tree.
         let is_bare = self.no_edges && written.is_ok();
-        let has_bill = |plan: &Plan| is_of_roads || plan.bill.has_revenues() || plan.bill.has_phases();
+        let has_bill = |plan: &Summary| is_of_roads || plan.bill.has_revenues() || plan.bill.has_phases();
         match plan.as_ref().filter(|plan| answer.edges.is_some() && has_bill(plan)) {
             _ if as_json && is_bare => show::json(&Answer { edges: None, ..answer.clone() })?,
             _ if as_json => show::json(answer)?,
             Some(plan) => {
                 show::write_edges(stdout(), edges)?;
-                show_bill(plan)?;
+                show_bill(&plan.bill)?;
                 show::write_answer(stdout(), answer, &[])?;
             }
             None if is_bare => show::write_answer(stdout(), answer, &[])?,
             None => show::answer(answer)?,
         }
-        maps::drop_aside(plan);
         output::sync_standard_output()?;
         written
     }
 
+    fn written(&self, plan: Plan) -> (Option<Summary>, Result<()>) {
+        summed_up(self.write(&plan), plan)
+    }
+
+    fn needs_all_rows(&self) -> bool {
+        self.parquet.is_some() || self.shapefiles.is_some() || self.csv.is_some()
+    }
+
     pub fn write(&self, plan: &Plan) -> Result<()> {
-        self.gpkg
-            .iter()
-            .try_for_each(|path| output::write_seeking(path, |out| plan.write_geopackage(out)))?;
-        self.geojson.iter().try_for_each(|path| output::write(path, |out| plan.write_geojson(out)))?;
+        self.write_in_slabs(plan)?;
         self.parquet.iter().try_for_each(|path| output::write(path, |out| plan.write_geoparquet(out)))?;
         self.shapefiles
             .iter()
             .try_for_each(|path| output::write_seeking(path, |out| plan.write_shapefiles(out)))?;
-        self.csv.iter().try_for_each(|path| formats::write_sheet(path, &plan.sheet()))?;
+        self.csv.iter().try_for_each(|path| formats::write_sheet(path, &plan.sheet()))
+    }
+
+    fn write_in_slabs(&self, plan: &Plan<impl Table>) -> Result<()> {
+        self.gpkg
+            .iter()
+            .try_for_each(|path| output::write_seeking(path, |out| plan.write_geopackage(out)))?;
+        self.geojson.iter().try_for_each(|path| output::write(path, |out| plan.write_geojson(out)))?;
         let write_bill = |path: &PathBuf| formats::write_sheet(path, &plan.bill.layer());
         self.bill.iter().try_for_each(write_bill)?;
         let Some(Layers { files: [cables, sites, report, bill], .. }) = &self.layers else { return Ok(()) };
         write_bill(bill)?;
-        [(cables, &plan.cables), (sites, &plan.sites), (report, &plan.report)]
+        [(cables, &plan.cables as &dyn Table), (sites, &plan.sites), (report, &plan.report)]
             .into_iter()
             .try_for_each(|(path, layer)| output::write(path, |out| plan.write_layer(layer, out)))
     }
 }
 
-pub fn show_bill(plan: &Plan) -> Result<()> {
+/// What is shown of a plan.
+struct Summary {
+    notes: Vec<String>,
+    bill: Bill,
+}
+
+fn summed_up(
+    written: Result<()>,
+    mut plan: Plan<impl Table + Send + 'static>,
+) -> (Option<Summary>, Result<()>) {
+    let summary = Summary { notes: std::mem::take(&mut plan.notes), bill: std::mem::take(&mut plan.bill) };
+    maps::drop_aside(plan);
+    (Some(summary), written)
+}
+
+pub fn show_bill(bill: &Bill) -> Result<()> {
     let columns = &["class", "status", "structure", "metres", "rate", "cost", "sites", "premises", "revenue"];
-    show::layer::<9>(&write::Layer { columns, ..plan.bill.layer() }, 3)?;
-    Ok(show::line(plan.bill.tally())?)
+    show::layer::<9>(&write::Layer { columns, ..bill.layer() }, 3)?;
+    Ok(show::line(bill.tally())?)
 }

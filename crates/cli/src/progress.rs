@@ -31,6 +31,13 @@ impl Line {
         }
     }
 
+    /// The same, for work of which this share is done.
+    pub fn show_share(&self, doing: &str, share: f64) {
+        const WIDTH: usize = 20;
+        let done = "#".repeat((share * WIDTH as f64) as usize);
+        self.update(format!("[{done:WIDTH$}] {:3.0}% {doing}", 100.0 * share));
+    }
+
     /// Whether an update would be shown.
     pub fn is_due(&self) -> bool {
         let (last, pause) = self.logged.get();

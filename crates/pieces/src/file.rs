@@ -47,6 +47,11 @@ impl<'a> File<'a> {
         Ok(Self { manifest, hash, bytes, blocks })
     }
 
+    /// As an answer names its instance.
+    pub fn short_hash(&self) -> String {
+        blake3::Hash::from(self.hash).to_hex()[..32].to_owned()
+    }
+
     /// Where each lies in the file, and its hash, in order.
     pub fn blocks(&self) -> &[(Range<usize>, [u8; 32])] {
         &self.blocks

@@ -10,7 +10,7 @@ mod gather;
 mod graph;
 mod legend;
 mod manifest;
-mod places;
+pub mod places;
 mod write;
 
 pub use error::Error;

@@ -47,7 +47,7 @@ pub fn unpack(block: &[u8], vertices: u32) -> Result<Vec<Place>> {
     ensure(columns.unread.is_empty()).map(|()| places)
 }
 
-pub fn bounds(places: &[Place]) -> Option<[f64; 4]> {
+pub(crate) fn bounds(places: &[Place]) -> Option<[f64; 4]> {
     let around = |[west, south, east, north]: [f64; 4], other: [f64; 4]| {
         [west.min(other[0]), south.min(other[1]), east.max(other[2]), north.max(other[3])]
     };

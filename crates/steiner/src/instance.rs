@@ -89,11 +89,22 @@ impl Instance {
         Self::parse_with(format::start::split(bytes).1, settings, None, format::parse_lazily)
     }
 
+    /// For the map of some edges and sites of a file in pieces, which are numbered afresh. `places` rise.
+    pub fn excerpt(
+        facts: &pieces::Facts,
+        graph: pieces::Graph,
+        places: Vec<pieces::Place>,
+    ) -> Result<Self, ParseError> {
+        let settings = Settings::default().with_assurance(Assurance::Plain);
+        let file = format::File { coordinates: places.into(), ..format::in_pieces::excerpt(facts, graph)? };
+        Self::parse_with(&[], settings, None, |_| Ok(file))
+    }
+
     fn parse_with(
         bytes: &[u8],
         settings: Settings,
         again: Option<Text>,
-        parse: impl Fn(&[u8]) -> Result<format::File, ParseError>,
+        parse: impl FnOnce(&[u8]) -> Result<format::File, ParseError>,
     ) -> Result<Self, ParseError> {
         let (section, bytes) = format::start::split(bytes);
         let given = (!section.is_empty()).then(|| format::start::parse(section)).transpose()?;
@@ -454,7 +465,8 @@ impl Instance {
         }
     }
 
-    fn check_shape(&self, plan: &[[Vertex; 2]]) -> Result<(), WrongAnswer> {
+    /// Of edges that the graph has.
+    pub fn check_shape(&self, plan: &[[Vertex; 2]]) -> Result<(), WrongAnswer> {
         let mut sets = DisjointSets::new(self.graph.vertex_count());
         let mut members = self.graph.terminals().to_vec();
         let mut degrees = vec![0u32; self.graph.vertex_count()];

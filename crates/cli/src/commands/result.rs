@@ -1,4 +1,5 @@
 use crate::exit::Exit;
+use crate::map::Map;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::remote::{Remote, Session};
@@ -45,11 +46,13 @@ pub fn run(mut args: Args) -> anyhow::Result<Exit> {
         let mut atlas = None;
         if args.plan_files.are_wanted() || args.plan_files.has_detail() {
             let file = session.file(&job).await?;
-            atlas = args.plan_files.atlas(
-                &file,
-                &Loaded::parse_accepted(&file, crate::input::any_rounding())?,
-                args.remote.json,
-            )?;
+            atlas = match args.plan_files.are_wanted() && args.plan_files.draws_by_districts(&file)? {
+                true => Some(Map::InPieces(args.plan_files.country(file.to_vec())?)),
+                false => {
+                    let loaded = Loaded::parse_accepted(&file, crate::input::any_rounding())?;
+                    args.plan_files.map(&file, &loaded, args.remote.json)?
+                }
+            };
         }
         if !args.wait {
             let edges =

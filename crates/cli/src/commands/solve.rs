@@ -2,6 +2,7 @@ use crate::certificate::{Draft, ProofLimit};
 use crate::exit::Exit;
 use crate::input::{Input, Threads};
 use crate::layers::Opened;
+use crate::map::Map;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::saves::{Saves, Saving, Spent};
@@ -12,7 +13,6 @@ use anyhow::{Context, Result};
 use api::{Answer, Assurance, Status};
 use indicatif::MultiProgress;
 use local::{Options, Run};
-use maps::Atlas;
 use peer::answer::{outline, with_edges};
 use peer::loader::{JobSettings, Loaded, fall_back_on_start, gap_ppm};
 use protocol::{Found, JobView};
@@ -88,7 +88,7 @@ pub(super) fn prove(
     text: Option<Vec<u8>>,
     start: Option<Opened>,
     certificate: Option<&PathBuf>,
-    deliver: impl FnOnce(Option<&Atlas>, &Answer, &Input) -> Result<()>,
+    deliver: impl FnOnce(Option<&Map>, &Answer, &Input) -> Result<()>,
 ) -> Result<(Exit, Option<Spent>)> {
     peer::Allocator::suit_a_solver(args.threads.count());
     let stop = Stop::after(args.solving.time_limit).or_at_a_signal()?;
@@ -104,7 +104,7 @@ pub(super) fn prove(
         if args.json { show::json(&answer) } else { show::answer(&answer) }?;
         return Ok((Exit::Unproved, None));
     };
-    let atlas = || args.plan_files.atlas(&input.bytes, &input.loaded, args.json);
+    let atlas = || args.plan_files.map(&input.bytes, &input.loaded, args.json);
     let atlas = Exit::refusing_what_does_not_fit(atlas)?;
 
     let hash = blake3::hash(&input.bytes);

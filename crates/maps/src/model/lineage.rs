@@ -21,7 +21,11 @@ pub struct Lineage {
 impl Lineage {
     /// `instance` is what `file` was parsed to.
     pub fn of(file: &[u8], instance: &steiner::Instance) -> Self {
-        let mut lineage = Self { instance: Some(instance.hash().into()), ..Self::default() };
+        Self::of_hash(file, instance.hash())
+    }
+
+    pub fn of_hash(file: &[u8], hash: &str) -> Self {
+        let mut lineage = Self { instance: Some(hash.into()), ..Self::default() };
         for entry in legend::read_lazily(&legend::head(file)).take(3).flatten() {
             match entry {
                 Entry::VariantOf(hashes) => lineage.variant_of = hashes,

@@ -53,6 +53,10 @@ impl Recipe {
         self.spare.is_some()
     }
 
+    pub fn has_fees(&self) -> bool {
+        !self.tariffs.fees.are_none()
+    }
+
     pub fn has_todays_rules(&self) -> bool {
         self.edition == edition(self.tracing())
     }

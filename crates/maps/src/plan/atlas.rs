@@ -31,6 +31,8 @@ pub struct Atlas {
     pub(super) instance: Arc<Instance>,
     /// The one that has the coordinates, which a curve's variant has not.
     pub(super) places: Arc<Instance>,
+    /// Of a [district](super::district): the number that each of its vertices has in the file, less one.
+    pub(super) numbers: Option<Arc<[u32]>>,
     pub(super) lineage: Lineage,
     pub(super) detail: Detail,
     pub(super) is_geographic: bool,
@@ -39,7 +41,7 @@ pub struct Atlas {
     /// Only an import of roads has these. Edges are counted from 1, as in the legend.
     pub(super) sites: Vec<Site>,
     pub(super) findings: Vec<Finding>,
-    pub(super) recipe: Option<Recipe>,
+    pub(super) recipe: Option<Arc<Recipe>>,
     /// Of a premise, if the prizes are that and no revenues.
     pub(super) price: Option<String>,
     pub(super) forgone: Range<usize>,
@@ -98,6 +100,11 @@ impl Atlas {
     /// What a reader of any plan should know, such as that the routes were only proposed.
     pub fn notes(&self) -> &[String] {
         &self.notes
+    }
+
+    /// For a vertex that nothing else names.
+    pub(super) fn name_of(&self, vertex: u32) -> String {
+        format!("#{}", self.numbers.as_ref().map_or(vertex, |all| all[vertex as usize - 1] + 1))
     }
 
     pub fn is_geographic(&self) -> bool {

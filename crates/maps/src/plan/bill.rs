@@ -191,10 +191,20 @@ pub fn class(cable: &Fields) -> String {
 
 impl Bill {
     pub(super) fn of(cables: &[Row], sites: &[Row], lack: Option<String>) -> Self {
-        let mut bill = Self { lack, has_sites: !sites.is_empty(), ..Self::default() };
-        in_order(sites, Customer::of).flatten().for_each(|site| bill.add_site(site));
-        in_chunks(cables, Cables::of).for_each(|cables| bill.add_cables(cables));
+        let mut bill = Self { lack, ..Self::default() };
+        bill.add_rows_of_sites(sites);
+        bill.add_rows_of_cables(cables);
         bill
+    }
+
+    /// They come before any cables.
+    pub(super) fn add_rows_of_sites(&mut self, sites: &[Row]) {
+        self.has_sites |= !sites.is_empty();
+        in_order(sites, Customer::of).flatten().for_each(|site| self.add_site(site));
+    }
+
+    pub(super) fn add_rows_of_cables(&mut self, cables: &[Row]) {
+        in_chunks(cables, Cables::of).for_each(|cables| self.add_cables(cables));
     }
 
     fn add_cables(&mut self, Cables { items, total, by_exchange, by_phase }: Cables) {

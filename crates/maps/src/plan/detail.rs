@@ -43,6 +43,11 @@ impl Detail {
         self.doubt.settle(instance)
     }
 
+    /// Whether a plan's trees cannot be drawn one by one. Phases share their budgets.
+    pub fn needs_the_whole(&self) -> bool {
+        !self.budgets.is_empty()
+    }
+
     pub(super) fn optical_reach(&self) -> Option<f64> {
         self.optical_reach.as_ref()?.parse().ok()
     }

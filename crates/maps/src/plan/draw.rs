@@ -6,14 +6,15 @@ use super::columns::{CABLE_COLUMNS, ROUTE_COLUMNS, SITE_COLUMNS, TOWN_COLUMNS, w
 use super::detail::Detail;
 use super::items::amount;
 use super::layers::Plan;
+use super::outliers::{self, Outliers};
 use super::rows::Rows;
-use super::{outliers, seal, tree};
+use super::{seal, tree};
 use crate::earth;
 use crate::hashing::HashSet;
 use crate::price::row::{CROSSES, DROP, LINK};
 use crate::read::gis::unused_duct::{self, UNUSED_DUCT};
 use crate::read::gis::write::Layer;
-use crate::read::gis::write::Row;
+use crate::read::gis::write::{Row, Table};
 use crate::read::gis::{Fields, Shape};
 use crate::read::report::{Finding, report_layer};
 use api::Answer;
@@ -30,7 +31,7 @@ pub fn status(vertex: Option<u32>, forgone: Option<&HashSet<u32>>) -> &'static s
 }
 
 /// The import marked each drop that would cross. These are the ones that are laid.
-fn crossings(cables: &[Row]) -> Vec<Finding> {
+fn laid_crossings(cables: &[Row]) -> Vec<Finding> {
     let finding = |Row { polyline, fields }: &Row| {
         let what = fields.text(&[CROSSES]).filter(|_| fields.text(&["status"]).as_deref() == Some("new"))?;
         // A road may have an attribute of that name too.
@@ -40,6 +41,14 @@ fn crossings(cables: &[Row]) -> Vec<Finding> {
         Some(Finding { kind, feature, detail: format!("it crosses a {what}"), at: Some(at) })
     };
     cables.par_iter().filter_map(finding).collect()
+}
+
+pub fn layers(is_of_roads: bool, cables: Vec<Row>, sites: Vec<Row>) -> [Layer; 2] {
+    let columns = if is_of_roads { [CABLE_COLUMNS, SITE_COLUMNS] } else { [ROUTE_COLUMNS, TOWN_COLUMNS] };
+    [
+        Layer { name: "cables", shape: Some(Shape::Line), columns: columns[0], rows: cables },
+        Layer { name: "sites", shape: Some(Shape::Point), columns: columns[1], rows: sites },
+    ]
 }
 
 impl Atlas {
@@ -82,6 +91,14 @@ impl Atlas {
             answer.edges.as_ref().map(|_| tree::write(found.par_iter().map(|laid| laid.edge).collect()));
         let edges = answer.edges.as_deref();
         let (laid, forgone) = self.as_served(found, edges.unwrap_or_default());
+        self.draw(
+            self.head(answer, names_the_instance, tree),
+            laid,
+            edges.map(|_| &forgone).ok_or(answer.status),
+        )
+    }
+
+    pub(super) fn head(&self, answer: &Answer, names_the_instance: bool, tree: Option<String>) -> Fields {
         let mut head = Fields::default()
             .with("name", &answer.name)
             .with("status", answer.status)
@@ -97,7 +114,7 @@ impl Atlas {
             head.set("trend", Some(self.lineage.trend).filter(|&trend| trend != 0));
             head.set("new_rules", self.lineage.has_new_rules.then_some(true));
         }
-        self.draw(head, laid, edges.map(|_| &forgone).ok_or(answer.status))
+        head
     }
 
     /// `forgone` are the vertices of the sites that are not served, or else why there is no tree.
@@ -109,42 +126,60 @@ impl Atlas {
     ) -> Plan {
         let status = |vertex| status(vertex, forgone.ok());
         let duct = self.unused_duct(&laid, &status);
-        let Rows { cables, mut sites, mut notes } = self.rows(laid, &status);
+        let Rows { cables, mut sites, notes, .. } = self.rows(laid, &status);
         if let Some(cells) = duct.as_deref().map(unused_duct::cells) {
             for site in sites.iter_mut().filter(|site| site.fields.flag("served") == Some(true)) {
                 site.fields = with_all(std::mem::take(&mut site.fields), &cells);
             }
         }
         head.set(UNUSED_DUCT, duct);
-        let (cable_columns, site_columns) =
-            if self.is_of_roads() { (CABLE_COLUMNS, SITE_COLUMNS) } else { (ROUTE_COLUMNS, TOWN_COLUMNS) };
-        head.set(
-            "terms",
-            seal::terms(&sites, self.is_geographic) + self.price.as_deref().unwrap_or_default(),
-        );
+        let layers = layers(self.is_of_roads(), cables, sites);
+        self.sum_up(head, layers, notes, forgone.err())
+    }
+
+    /// `lack` is why there is no tree.
+    pub(super) fn sum_up<T: Table>(
+        &self,
+        mut head: Fields,
+        [cables, sites]: [T; 2],
+        mut notes: Vec<String>,
+        lack: Option<api::Status>,
+    ) -> Plan<T> {
+        let mut bill = Bill::of(&[], &[], lack.map(|status| status.to_string()));
+        let (mut terms, mut outliers, mut crossings) =
+            (seal::Digest::default(), Outliers::default(), Vec::new());
+        let reach = self.detail.optical_reach();
+        sites.each(&mut |rows| {
+            terms.add_terms(rows, self.is_geographic);
+            outliers.add(rows, reach);
+            bill.add_rows_of_sites(rows);
+        });
+        head.set("terms", terms.finish() + self.price.as_deref().unwrap_or_default());
+        cables.each(&mut |rows| {
+            crossings.extend(laid_crossings(rows));
+            bill.add_rows_of_cables(rows);
+        });
         let ban = |polyline: &Vec<earth::Position>| {
             let at = polyline.first_chunk().map(|&leg| earth::to_centimetres(earth::between(leg, 0.5)));
             Finding { kind: "banned".into(), feature: "this route".into(), detail: "it is banned".into(), at }
         };
-        let (crossings, banned) = (crossings(&cables), Vec::from_iter(self.banned.iter().map(ban)));
+        let banned = Vec::from_iter(self.banned.iter().map(ban));
         let count = format!(
             "Drops of this plan that cross a river, a railway or a forbidden road: {}.",
             crossings.len()
         );
-        let (reach, report) = (self.detail.optical_reach(), crossings.iter().chain(&banned));
-        let outliers = outliers::of(&sites, reach);
-        notes.extend(reach.filter(|_| forgone.is_ok()).map(|reach| outliers::count_beyond(&outliers, reach)));
+        let (outliers, report) = (outliers.findings(reach), crossings.iter().chain(&banned));
+        notes.extend(reach.filter(|_| lack.is_none()).map(|reach| outliers::count_beyond(&outliers, reach)));
         notes
             .extend((!crossings.is_empty()).then_some(count).into_iter().chain(self.notes().iter().cloned()));
-        let mut bill = Bill::of(&cables, &sites, forgone.err().map(|status| status.to_string()));
         bill.cost_at_a_price = self.price.as_ref().and(amount(&head, "cost"));
         Plan {
             head,
             is_geographic: self.is_geographic,
             notes,
             bill,
-            cables: Layer { name: "cables", shape: Some(Shape::Line), columns: cable_columns, rows: cables },
-            sites: Layer { name: "sites", shape: Some(Shape::Point), columns: site_columns, rows: sites },
+            cables,
+            sites,
             report: report_layer(report.chain(&outliers).chain(&self.findings)),
         }
     }

@@ -31,7 +31,7 @@ impl Drawing {
             layers(dataset, budget)
         })?;
         match head.text(&[seal::SEAL]) {
-            Some(stated) if seal::fits(&stated, &head, cables.iter().chain(&sites)) => {}
+            Some(stated) if seal::fits(&stated, &head, [&cables, &sites]) => {}
             // It was edited, so it costs what its features add up to.
             Some(_) => head = Fields::default().with("name", head.get("name")),
             None => head.remove("instance"),

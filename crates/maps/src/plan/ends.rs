@@ -109,11 +109,11 @@ impl Ends {
         self.stop[self.first[node]]
     }
 
-    pub fn id(&self, feed: &Feed, node: usize) -> String {
+    pub fn id(&self, atlas: &Atlas, feed: &Feed, node: usize) -> String {
         // The node that closes a ring is a second one at its vertex.
         let first = self.first[feed.node_at(feed.nodes[node].vertex).unwrap_or(node)];
         self.stop[first]
-            .map_or_else(|| format!("#{}", feed.nodes[first].vertex), |stop| feed.stops[stop].id.into())
+            .map_or_else(|| atlas.name_of(feed.nodes[first].vertex), |stop| feed.stops[stop].id.into())
     }
 
     /// That a drop between these two nodes is for: the one at the end that is off the trunk, whichever way it is fed.

@@ -5,38 +5,49 @@ use super::drawing::Drawing;
 use super::figures::Figures;
 use super::seal;
 use crate::read::gis::write::Layer;
-use crate::read::gis::write::{self, Row};
+use crate::read::gis::write::{self, Row, Spool, Table};
 use crate::read::gis::{Fields, OF_ROAD};
 use rayon::prelude::*;
 use std::io::{self, Write};
 
-pub struct Plan {
+/// A country's has its rows in a [`Spool`].
+pub struct Plan<T = Layer> {
     /// The answer's name, status and costs, and what they are about.
     pub(super) head: Fields,
     pub(super) is_geographic: bool,
     pub notes: Vec<String>,
-    pub cables: Layer,
-    pub sites: Layer,
+    pub cables: T,
+    pub sites: T,
     pub report: Layer,
     pub bill: Bill,
 }
 
-impl Plan {
+impl Plan<Spool> {
+    pub fn unpacked(self) -> Plan {
+        let Self { head, is_geographic, notes, cables, sites, report, bill } = self;
+        Plan {
+            head,
+            is_geographic,
+            notes,
+            cables: cables.into_layer(),
+            sites: sites.into_layer(),
+            report,
+            bill,
+        }
+    }
+}
+
+impl<T: Table> Plan<T> {
     pub fn figures(&self) -> Figures {
         Figures::new(&self.head, &self.bill)
     }
 
-    pub fn into_drawing(self) -> Drawing {
-        Drawing { head: self.head, cables: self.cables.rows, sites: self.sites.rows }
-    }
-
     /// The head of a file that has these layers.
-    fn sealed(&self, layers: &[&Layer]) -> Fields {
-        let rows = layers.iter().flat_map(|layer| &layer.rows);
-        self.head.clone().with(seal::SEAL, seal::of(&self.head, rows))
+    fn sealed(&self, layers: &[&dyn Table]) -> Fields {
+        self.head.clone().with(seal::SEAL, seal::of(&self.head, layers))
     }
 
-    fn geojson(&self, head: Fields, layers: &[&Layer], out: impl Write) -> io::Result<()> {
+    fn geojson(&self, head: Fields, layers: &[&dyn Table], out: impl Write) -> io::Result<()> {
         let bill: Vec<_> = self.bill.layer().rows.into_iter().map(|row| row.fields).collect();
         write::geojson(
             &head.with("geographic", self.is_geographic).with("notes", &self.notes).with("bill", bill),
@@ -47,13 +58,13 @@ impl Plan {
 
     /// Its cables and its sites in one collection. What has no coordinates has a null geometry.
     pub fn write_geojson(&self, out: impl Write) -> io::Result<()> {
-        let layers = [&self.cables, &self.sites];
+        let layers: [&dyn Table; _] = [&self.cables, &self.sites];
         self.geojson(self.sealed(&layers), &layers, out)
     }
 
     /// One of its layers alone.
-    pub fn write_layer(&self, layer: &Layer, out: impl Write) -> io::Result<()> {
-        self.geojson(self.sealed(&[layer]).with("name", layer.name), &[layer], out)
+    pub fn write_layer(&self, layer: &dyn Table, out: impl Write) -> io::Result<()> {
+        self.geojson(self.sealed(&[layer]).with("name", layer.outline().name), &[layer], out)
     }
 
     /// Its head and its notes, as a table.
@@ -67,8 +78,15 @@ impl Plan {
     }
 
     pub fn write_geopackage(&self, out: impl Write + io::Seek) -> io::Result<()> {
-        let layers = [&self.cables, &self.sites, &self.report, &self.bill.layer(), &self.about()];
+        let layers: [&dyn Table; _] =
+            [&self.cables, &self.sites, &self.report, &self.bill.layer(), &self.about()];
         write::geopackage(&layers, self.is_geographic, out)
+    }
+}
+
+impl Plan {
+    pub fn into_drawing(self) -> Drawing {
+        Drawing { head: self.head, cables: self.cables.rows, sites: self.sites.rows }
     }
 
     /// The same layers, in one archive.
@@ -79,8 +97,8 @@ impl Plan {
 
     /// Its cables and then its sites, in one table.
     pub fn write_geoparquet(&self, out: impl Write) -> io::Result<()> {
-        let layers = [&self.cables, &self.sites];
-        write::geoparquet(&self.sealed(&layers).with("notes", &self.notes), &layers, self.is_geographic, out)
+        let head = self.sealed(&[&self.cables, &self.sites]).with("notes", &self.notes);
+        write::geoparquet(&head, &[&self.cables, &self.sites], self.is_geographic, out)
     }
 
     /// One row a cable. Between towns, the first three columns are those of a routes file.

@@ -3,6 +3,7 @@
 use super::bill;
 use super::items::amount;
 use crate::amounts::float;
+use crate::earth::Position;
 use crate::read::gis::write::Row;
 use crate::read::report::Finding;
 use rayon::prelude::*;
@@ -10,36 +11,63 @@ use rayon::prelude::*;
 const MOST_LISTED: usize = 10;
 const BEYOND_REACH: &str = "beyond_optical_reach";
 
-/// The worst first, in each kind. `reach` is in metres of route.
-pub fn of(sites: &[Row], reach: Option<f64>) -> Vec<Finding> {
-    let ranked = |measure: fn(&Row) -> Option<f64>| {
-        let all =
-            sites.par_iter().filter_map(|site| Some((measure(site).filter(|&value| value > 0.0)?, site)));
-        let mut all = Vec::from_par_iter(all);
-        all.par_sort_by(|one, other| other.0.total_cmp(&one.0));
-        all
-    };
-    let dearest = ranked(|site| {
-        let premises = Some(bill::premises(&site.fields)).filter(|&premises| premises > 0)?;
-        Some(float(&amount(&site.fields, "cost_share")?) / premises as f64)
-    });
-    let farthest = ranked(|site| site.fields.text(&["route_metres"])?.parse().ok());
-    let finding = |kind: &str, site: &Row, detail| Finding {
-        kind: kind.into(),
-        feature: format!("site {}", site.fields.text(&["site", "town"]).unwrap_or_default()),
-        detail,
-        at: site.polyline.first().copied(),
-    };
-    let dear = |&(cost, site): &(f64, _)| {
-        finding("dearest_premise", site, format!("a premise here costs {cost:.2}"))
-    };
-    let far =
-        |kind, &(metres, site): &(f64, _)| finding(kind, site, format!("its route is {metres:.0} m long"));
-    let beyond = farthest.iter().take_while(|(metres, _)| reach.is_some_and(|reach| *metres > reach));
-    (beyond.map(|site| far(BEYOND_REACH, site)))
-        .chain(dearest.iter().take(MOST_LISTED).map(dear))
-        .chain(farthest.iter().take(MOST_LISTED).map(|site| far("longest_run", site)))
-        .collect()
+/// A measure, the site's name in a report, and its place.
+type Ranked = (f64, String, Option<Position>);
+
+/// Of the sites so far. Each list is in order within each slab.
+#[derive(Default)]
+pub struct Outliers {
+    dearest: Vec<Ranked>,
+    farthest: Vec<Ranked>,
+}
+
+impl Outliers {
+    /// `reach` is in metres of route.
+    pub fn add(&mut self, sites: &[Row], reach: Option<f64>) {
+        let cost = |site: &Row| {
+            let premises = Some(bill::premises(&site.fields)).filter(|&premises| premises > 0)?;
+            Some(float(&amount(&site.fields, "cost_share")?) / premises as f64)
+        };
+        self.dearest.extend(worst(sites, cost, None));
+        self.farthest.extend(worst(sites, |site| site.fields.cell("route_metres")?.parse().ok(), reach));
+    }
+
+    /// The worst first, in each kind.
+    pub fn findings(mut self, reach: Option<f64>) -> Vec<Finding> {
+        [&mut self.dearest, &mut self.farthest]
+            .into_iter()
+            .for_each(|all| all.par_sort_by(|one, other| other.0.total_cmp(&one.0)));
+        let finding = |kind: &str, (_, feature, at): &Ranked, detail| Finding {
+            kind: kind.into(),
+            feature: feature.clone(),
+            detail,
+            at: *at,
+        };
+        let dear =
+            |site: &Ranked| finding("dearest_premise", site, format!("a premise here costs {:.2}", site.0));
+        let far = |kind, site: &Ranked| finding(kind, site, format!("its route is {:.0} m long", site.0));
+        let beyond = self.farthest.iter().take_while(|site| reach.is_some_and(|reach| site.0 > reach));
+        (beyond.map(|site| far(BEYOND_REACH, site)))
+            .chain(self.dearest.iter().take(MOST_LISTED).map(dear))
+            .chain(self.farthest.iter().take(MOST_LISTED).map(|site| far("longest_run", site)))
+            .collect()
+    }
+}
+
+/// The first few, and all that are over the limit.
+fn worst(
+    sites: &[Row],
+    measure: fn(&Row) -> Option<f64>,
+    limit: Option<f64>,
+) -> impl Iterator<Item = Ranked> {
+    let all = sites.par_iter().filter_map(|site| Some((measure(site).filter(|&value| value > 0.0)?, site)));
+    let mut all = Vec::from_par_iter(all);
+    all.par_sort_by(|one, other| other.0.total_cmp(&one.0));
+    let over = all.partition_point(|site| limit.is_some_and(|limit| site.0 > limit));
+    all.into_iter().take(over.max(MOST_LISTED)).map(|(value, site)| {
+        let id = site.fields.text(&["site", "town"]).unwrap_or_default();
+        (value, format!("site {id}"), site.polyline.first().copied())
+    })
 }
 
 /// For the plan's notes.

@@ -32,8 +32,22 @@ struct Terms {
 impl Atlas {
     /// `instance` is what `file` was parsed to.
     pub fn new(file: &[u8], instance: Arc<Instance>) -> Self {
+        let (lineage, lacks_places) =
+            (Lineage::of(file, &instance), instance.read_coordinates(file).is_err());
+        let entries = legend::read(file).chain(lacks_places.then_some(None));
+        Self::of(instance, lineage, entries, || stamp::fits(file) == Some(false))
+    }
+
+    /// An entry that is `None` is damaged.
+    pub(super) fn of(
+        instance: Arc<Instance>,
+        lineage: Lineage,
+        entries: impl Iterator<Item = Option<Entry>>,
+        is_edited: impl FnOnce() -> bool,
+    ) -> Self {
         let mut atlas = Self {
-            lineage: Lineage::of(file, &instance),
+            lineage,
+            numbers: None,
             places: instance.clone(),
             instance,
             detail: Detail::default(),
@@ -56,11 +70,10 @@ impl Atlas {
             exposed: HashSet::default(),
         };
         let mut terms = Terms::default();
-        let damaged = legend::read(file)
+        let damaged = entries
             .map(|entry| entry.map(|entry| atlas.learn(entry, &mut terms)))
             .filter(Option::is_none)
-            .count()
-            + usize::from(atlas.instance.read_coordinates(file).is_err());
+            .count();
         if damaged > 0 {
             let note =
                 "Lines of the file's legend that are damaged, so that sites or cables may not be shown";
@@ -79,7 +92,7 @@ impl Atlas {
             atlas.learn_demands(&terms);
             // A tree that was filled in order has half-empty nodes, and a peer has little room for a plan.
             atlas.towns = atlas.towns.into_iter().collect();
-        } else if !atlas.lineage.variant_of.is_empty() || stamp::fits(file) == Some(false) {
+        } else if !atlas.lineage.variant_of.is_empty() || is_edited() {
             atlas.learn_added_edges();
             atlas.learn_terms(&terms);
         }
@@ -205,7 +218,7 @@ impl Atlas {
             Entry::WasServed(vertex) => self.towns.entry(vertex).or_default().was_served = true,
             Entry::Priced(price) => self.price = Some(price),
             Entry::Tips(all) => terms.tips.extend(all.into_iter().map(|tip| tip as u32)),
-            Entry::Recipe(recipe) => self.recipe = Some(*recipe),
+            Entry::Recipe(recipe) => self.recipe = Some(recipe.into()),
             Entry::TooFar(vertex, fate) => drop(self.too_far.insert(vertex, fate)),
             Entry::Exposed(vertices) => self.exposed.extend(vertices),
             Entry::VariantOf(_)

@@ -18,11 +18,17 @@ use crate::read::gis::write::Row;
 use crate::read::site::Site;
 use rayon::prelude::*;
 
+#[derive(Default)]
 pub struct Rows {
     pub cables: Vec<Row>,
+    /// Each cable's first edge among those that are laid.
+    pub firsts: Vec<u32>,
     pub sites: Vec<Row>,
     pub notes: Vec<String>,
 }
+
+/// The least place of each one's edges among those that are laid, and its row.
+type Cables = (Vec<u32>, Vec<Row>);
 
 /// Of the site at a vertex, or of one that has none.
 pub type Status<'a> = &'a (dyn Fn(Option<u32>) -> &'static str + Sync);
@@ -58,7 +64,8 @@ impl Atlas {
             bill::DOES_NOT_PAY if vertex.is_some_and(|own| self.too_far.contains_key(&own)) => bill::TOO_FAR,
             status => status,
         };
-        let (cables, of_tree, notes) = self.in_parts(&laid, &self.stops(status));
+        let ((mut firsts, cables), of_tree, notes) = self.in_parts(&laid, &self.stops(status));
+        firsts.iter_mut().for_each(|first| *first = laid[*first as usize].edge as u32);
         let connected: HashSet<u32> =
             laid.into_par_iter().filter(|_| !self.is_of_roads()).flat_map_iter(|laid| laid.ends).collect();
         let sites = match self.is_of_roads() {
@@ -91,7 +98,7 @@ impl Atlas {
                 self.towns.iter().zip(of_tree).map(row).collect()
             }
         };
-        Rows { cables, sites, notes }
+        Rows { cables, firsts, sites, notes }
     }
 
     fn with_rules(&self, fields: Fields, vertex: Option<u32>) -> Fields {
@@ -116,7 +123,7 @@ impl Atlas {
     }
 
     /// The cables, what the tree says of each stop, and any notes. Phases share their budgets, so they need the whole.
-    fn in_parts(&self, laid: &[Laid], stops: &[Stop]) -> (Vec<Row>, Vec<Fields>, Vec<String>) {
+    fn in_parts(&self, laid: &[Laid], stops: &[Stop]) -> (Cables, Vec<Fields>, Vec<String>) {
         let may_be_parted = self.is_of_roads() && self.detail.budgets().is_empty() && !self.has_rings();
         let (lines, parts) = rayon::join(
             || self.is_of_roads().then(|| Lines::of(self)),
@@ -126,7 +133,7 @@ impl Atlas {
             let mut feed = Feed::new(self, laid, stops);
             let second_routes = if self.has_rings() { self.mark_rings(&mut feed) } else { Vec::new() };
             let (runs, stops, notes) = self.along(&feed, lines.as_ref(), &second_routes);
-            return (runs.into_iter().map(|run| run.row).collect(), stops, notes);
+            return (runs.into_iter().map(|run| (run.first as u32, run.row)).unzip(), stops, notes);
         };
         let draw = |part: Part| {
             let laid = Vec::from_iter(part.laid.iter().map(|&place| laid[place as usize].clone()));
@@ -169,7 +176,10 @@ impl Atlas {
                 .with(SECOND_ROUTE, second_routes.get(number).copied().flatten().map(to_centimetres))
                 .with_amount("cost_share", Some(share))
                 .with_amount(FEE, stop.fee)
-                .with("served_at", ends.as_ref().map(|ends| ends.id(feed, node)).filter(|id| id != stop.id));
+                .with(
+                    "served_at",
+                    ends.as_ref().map(|ends| ends.id(self, feed, node)).filter(|id| id != stop.id),
+                );
             (number, fields.tight())
         };
         for (number, fields) in in_order(&shares::of(feed, &runs), describe) {
@@ -218,14 +228,15 @@ impl Atlas {
 }
 
 /// In the order of their keys, which differ, are below `most`, and rise in each list.
-fn interleaved(lists: Vec<Vec<(u32, Row)>>, most: usize) -> Vec<Row> {
+fn interleaved(lists: Vec<Vec<(u32, Row)>>, most: usize) -> Cables {
     let mut owners = vec![None; most];
     for (list, number) in lists.iter().zip(0u32..) {
         list.iter().for_each(|&(key, _)| owners[key as usize] = Some(number));
     }
-    let mut rows = Vec::with_capacity(lists.iter().map(Vec::len).sum());
+    let count = lists.iter().map(Vec::len).sum();
+    let mut rows = (Vec::with_capacity(count), Vec::with_capacity(count));
     let mut lists = Vec::from_iter(lists.into_iter().map(Vec::into_iter));
-    rows.extend(owners.into_iter().flatten().filter_map(|list| Some(lists[list as usize].next()?.1)));
+    rows.extend(owners.into_iter().flatten().filter_map(|list| lists[list as usize].next()));
     rows
 }
 

@@ -127,8 +127,8 @@ pub fn merge(lines: &Lines, feed: &Feed) -> (Vec<Run>, Ends) {
             .with("status", status)
             .with("metres", to_centimetres(earth::length(&polyline)))
             .with_amount("cost", Some(&cost))
-            .with("from", ends.id(feed, start))
-            .with("to", ends.id(feed, end))
+            .with("from", ends.id(atlas, feed, start))
+            .with("to", ends.id(atlas, feed, end))
             .with("site", site.map(|stop| feed.stops[stop].id))
             .with_amount(RATE, quote.rate.and_then(|rate| Amount::parse(&rate.to_string())).as_ref())
             .with("tariff_row", quote.row);

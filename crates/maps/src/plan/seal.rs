@@ -3,7 +3,7 @@
 use super::bill;
 use super::columns::{self, FEE};
 use crate::earth::STEPS_PER_DEGREE;
-use crate::read::gis::write::Row;
+use crate::read::gis::write::{Row, Table};
 use crate::read::gis::{Fields, RATE};
 use rayon::prelude::*;
 use std::fmt::Write;
@@ -19,8 +19,23 @@ pub fn facts() -> Vec<&'static str> {
 }
 
 /// It is the same in every format, and in any order of the rows. A row with no place is never read back.
-pub fn of<'a>(head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
-    let figures = |Row { polyline, fields }: &Row| match polyline.len() {
+pub fn of(head: &Fields, layers: &[&dyn Table]) -> String {
+    let mut digest = Digest(Vec::with_capacity(layers.iter().map(|layer| layer.count()).sum::<usize>() + 1));
+    layers.iter().for_each(|layer| layer.each(&mut |rows| digest.add_rows(rows, figures)));
+    digest.with_head(head)
+}
+
+/// Up to 0.4 a seal covered no figure but costs and revenues.
+pub fn fits(stated: &str, head: &Fields, layers: [&[Row]; 2]) -> bool {
+    [figures, |_: &Row| String::new()].into_iter().any(|figures| {
+        let mut digest = Digest::default();
+        layers.iter().for_each(|rows| digest.add_rows(rows, figures));
+        stated == digest.with_head(head)
+    })
+}
+
+fn figures(Row { polyline, fields }: &Row) -> String {
+    match polyline.len() {
         1 => {
             let numbers = ["premises", "cost_share", "route_metres"].map(|name| number(fields, name));
             format!("{numbers:?} {:?}", ["source", "serve", "required"].map(|name| fields.flag(name)))
@@ -30,37 +45,51 @@ pub fn of<'a>(head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
             ["metres", "km", RATE].map(|name| number(fields, name)),
             fields.cell("class")
         ),
-    };
-    with(figures, head, rows)
+    }
 }
 
-/// Up to 0.4 a seal covered no figure but costs and revenues.
-pub fn fits<'a>(stated: &str, head: &Fields, rows: impl Iterator<Item = &'a Row> + Clone) -> bool {
-    stated == of(head, rows.clone()) || stated == with(|_| String::new(), head, rows)
-}
+/// Of lines in any order.
+#[derive(Default)]
+pub struct Digest(Vec<[u8; 32]>);
 
-fn with<'a>(figures: fn(&Row) -> String, head: &Fields, rows: impl Iterator<Item = &'a Row>) -> String {
-    let said = SEALED.map(|name| head.text(&[name]).unwrap_or_default()).join("\n");
-    let row = |row: &Row| {
-        let amount = if row.polyline.len() > 1 { "cost" } else { "revenue" };
-        // A plan with no fees has the seal that it always had, whatever a site's own attributes are called.
-        let fee = number(&row.fields, FEE).filter(|_| columns::fee(&row.fields).is_some());
-        let fee = fee.map(|fee| format!(" {fee}")).unwrap_or_default();
-        format!("{} {:?} {:?}{fee}", place(row), row.fields.cell("status"), number(&row.fields, amount))
-            + &figures(row)
-    };
-    digest(Vec::from_iter(rows).into_par_iter().filter(|row| !row.polyline.is_empty()).map(row).chain([said]))
-}
+impl Digest {
+    fn add(&mut self, lines: impl ParallelIterator<Item = String>) {
+        self.0.par_extend(lines.map(|line| *blake3::hash(line.as_bytes()).as_bytes()));
+    }
 
-/// Of what a cost is over: the sites that are part of the problem, and what each is worth. An id may be only a row's number.
-pub fn terms(sites: &[Row], is_geographic: bool) -> String {
-    let is_in = |site: &&Row| site.fields.text(&["status"]).is_some_and(|status| status != bill::LEFT_OUT);
-    let terms = |site: &Row| {
-        let which = if is_geographic { Some(place(site)) } else { site.fields.text(&["site", "town"]) };
-        let prize = site.fields.text(&["revenue"]).filter(|_| site.fields.flag("required") != Some(true));
-        format!("{which:?} {prize:?} {:?}", site.fields.flag("source"))
-    };
-    digest(sites.par_iter().filter(is_in).map(terms))
+    fn add_rows(&mut self, rows: &[Row], figures: fn(&Row) -> String) {
+        let line = |row: &Row| {
+            let amount = if row.polyline.len() > 1 { "cost" } else { "revenue" };
+            // A plan with no fees has the seal that it always had, whatever a site's own attributes are called.
+            let fee = number(&row.fields, FEE).filter(|_| columns::fee(&row.fields).is_some());
+            let fee = fee.map(|fee| format!(" {fee}")).unwrap_or_default();
+            format!("{} {:?} {:?}{fee}", place(row), row.fields.cell("status"), number(&row.fields, amount))
+                + &figures(row)
+        };
+        self.add(rows.par_iter().filter(|row| !row.polyline.is_empty()).map(line));
+    }
+
+    fn with_head(mut self, head: &Fields) -> String {
+        self.add([SEALED.map(|name| head.text(&[name]).unwrap_or_default()).join("\n")].into_par_iter());
+        self.finish()
+    }
+
+    /// What a cost is over: the sites that are part of the problem, and what each is worth. An id may be only a row's number.
+    pub fn add_terms(&mut self, sites: &[Row], is_geographic: bool) {
+        let is_in =
+            |site: &&Row| site.fields.text(&["status"]).is_some_and(|status| status != bill::LEFT_OUT);
+        let terms = |site: &Row| {
+            let which = if is_geographic { Some(place(site)) } else { site.fields.text(&["site", "town"]) };
+            let prize = site.fields.text(&["revenue"]).filter(|_| site.fields.flag("required") != Some(true));
+            format!("{which:?} {prize:?} {:?}", site.fields.flag("source"))
+        };
+        self.add(sites.par_iter().filter(is_in).map(terms));
+    }
+
+    pub fn finish(mut self) -> String {
+        self.0.par_sort_unstable();
+        blake3::hash(self.0.as_flattened()).to_hex()[..DIGITS].to_owned()
+    }
 }
 
 /// Of a premise, which follows the digest in the terms of a plan that has one.
@@ -85,10 +114,4 @@ fn place(row: &Row) -> String {
 /// A GeoPackage holds it as a float.
 fn number(fields: &Fields, name: &str) -> Option<f64> {
     fields.cell(name)?.parse().ok()
-}
-
-fn digest(lines: impl ParallelIterator<Item = String>) -> String {
-    let mut hashes: Vec<_> = lines.map(|line| *blake3::hash(line.as_bytes()).as_bytes()).collect();
-    hashes.par_sort_unstable();
-    blake3::hash(hashes.as_flattened()).to_hex()[..DIGITS].to_owned()
 }

@@ -83,7 +83,7 @@ fn several_layers_of_one_file_are_taken_by_a_list_or_a_pattern() {
     let tiles =
         [&tile("aa_link", [0.0, 100.0]), &tile("ab_link", [100.0, 300.0]), &tile("ab_rail", [0.0, 400.0])];
     let mut files = [Vec::new(), Vec::new()];
-    write::geopackage(&tiles, true, Cursor::new(&mut files[0])).unwrap();
+    write::geopackage(&tiles.map(|own| own as _), true, Cursor::new(&mut files[0])).unwrap();
     write::shapefiles(&tiles, true, Cursor::new(&mut files[1])).unwrap();
     for file in &files {
         let with =

@@ -3,10 +3,12 @@
 use crate::town::*;
 use api::Answer;
 use gridwise_maps::gis::write::Layer;
+use gridwise_maps::plan::{Country, Detail};
 use gridwise_maps::variant::Change;
 use gridwise_maps::{Atlas, Budget, Form, Rules, TooFar};
 use rand::{Rng, SeedableRng};
 use serde_json::json;
+use std::io::Cursor;
 use std::sync::Arc;
 use steiner::format::start;
 use steiner::{Assurance, Instance, Settings};
@@ -92,6 +94,65 @@ fn pieces_hold_the_problem_and_give_the_plan_of_their_text() {
         });
         assert_eq!(plans[0], plans[1]);
     }
+}
+
+fn drawn(file: &[u8], answer: &Answer, threads: usize) -> Result<Vec<u8>, String> {
+    let (country, mut geopackage) = (Country::new(file.into(), Detail::default()).unwrap(), Vec::new());
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| {
+        let laying = country.lay(answer.edges.as_ref().unwrap()).ok_or("it cannot be laid")?;
+        let plan = laying.draw(answer, &|_| ()).map_err(|error| error.to_string())?;
+        plan.write_geopackage(Cursor::new(&mut geopackage)).map_err(|error| error.to_string())
+    })?;
+    Ok(geopackage)
+}
+
+#[test]
+fn a_plan_by_districts_is_that_of_the_whole_byte_for_byte_on_any_threads() {
+    let fees =
+        Town { tariffs: Some("class,price\nresidential,1\ndrop,1\nconnection,20\n"), ..county(8, true) };
+    let transit = Town { rules: Rules { transit: true, snap: 5.0, ..Rules::default() }, ..county(9, true) };
+    let others = (10..22).map(|seed| Town {
+        rules: Rules { reach: (seed % 3 == 0).then_some(60.0), ..Rules::default() },
+        ..county(seed, seed % 2 == 0)
+    });
+    for (number, town) in counties().into_iter().chain([fees, transit]).chain(others).enumerate() {
+        let (mut file, mut solved) = (written(&town.request(), Form::Pieces), town.plan());
+        if number % 4 == 1 {
+            let change = json!({"tariff": ["residential=3"]});
+            solved = solved.what_if(change.clone());
+            let change: Change = serde_json::from_value(change).unwrap();
+            let variant =
+                change.apply_in_its_form(&file, &parse(&file), ["old", "new"], &Budget::unlimited());
+            file = variant.unwrap().imported.file;
+        }
+        let mut whole = Vec::new();
+        let plan = Atlas::new(&file, Arc::new(parse(&file))).plan_of_its_job(&solved.answer);
+        plan.write_geopackage(Cursor::new(&mut whole)).unwrap();
+        assert!(drawn(&file, &solved.answer, 1 + number % 3).unwrap() == whole, "{number}");
+    }
+}
+
+#[test]
+fn districts_refuse_what_is_no_plan() {
+    let town = county(1, false);
+    let (file, Solved { answer, .. }) = (written(&town.request(), Form::Pieces), town.plan());
+    let edges = answer.edges.clone().unwrap();
+    for place in 0..edges.len() {
+        let (mut fewer, mut dearer) = (edges.clone(), edges.clone());
+        let cost = |text: &str| steiner::format::Amount::parse(text).unwrap();
+        let rest = cost(answer.cost.as_ref().unwrap().as_str()).minus(&cost(fewer.remove(place).2.as_str()));
+        let shorter = Answer { edges: Some(fewer), cost: rest.to_string().parse().ok(), ..answer.clone() };
+        assert_eq!(drawn(&file, &shorter, 1).is_ok(), check(&file, &shorter).is_ok(), "{place}");
+        dearer[place].2 = "123456".parse().unwrap();
+        assert!(drawn(&file, &Answer { edges: Some(dearer), ..answer.clone() }, 1).is_err());
+    }
+    let twice = Answer { edges: Some([&edges[..], &edges[..1]].concat()), ..answer.clone() };
+    assert!(drawn(&file, &twice, 1).is_err());
+    assert!(
+        drawn(&file, &Answer { cost: "1".parse().ok(), ..answer }, 1)
+            .unwrap_err()
+            .contains("not what it says")
+    );
 }
 
 #[test]

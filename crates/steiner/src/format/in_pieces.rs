@@ -116,6 +116,13 @@ fn problem(
     File::of(stated, routes, protection, count)
 }
 
+/// Some edges and sites of such a file, numbered afresh, with no model. Both rise.
+pub(crate) fn excerpt(facts: &pieces::Facts, graph: pieces::Graph) -> Result<File, ParseError> {
+    let edges = graph.edges.iter().map(|edge| Edge { ends: edge.ends, cost: edge.cost }).collect();
+    let lengths = graph.edges.iter().map(|edge| edge.length).collect();
+    problem(facts, Listed { edges, lengths, sites: graph.sites }, &|own| own.without_a_model())
+}
+
 /// Sorted by vertex.
 pub(crate) fn coordinates(file: &pieces::File) -> Result<Vec<pieces::Place>, ParseError> {
     let all = (0..file.pieces()).into_par_iter().map(|piece| file.places(piece));

@@ -241,7 +241,7 @@ impl Args {
             return Ok(points.iter().try_for_each(show::json)?);
         }
         if let [Outcome { plan: Some(plan), .. }] = outcomes {
-            show_bill(plan)?;
+            show_bill(&plan.bill)?;
             show::line("")?;
         }
         show::layer::<8>(&Point::table(points), 2)?;

@@ -19,7 +19,7 @@ pub struct Attributes(Option<Box<RawValue>>);
 
 /// The same, by name, with no nulls.
 #[derive(Clone, Default)]
-pub struct Fields(Named);
+pub struct Fields(pub(super) Named);
 
 /// Whatever their case, and the spaces round them.
 #[inline]

@@ -14,7 +14,7 @@ const HEAD_BYTES: usize = 3;
 /// A text grows by this much. Doubling would waste more than a plan can spare.
 const GROWTH_BYTES: usize = 64;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub enum Named {
     /// Each name and its value, after their lengths in one digit and two. A search hops from name to name.
     Text(String),

@@ -1,6 +1,6 @@
 //! The columns that a layer's rows have between them, and their types.
 
-use super::layer::{Layer, Row};
+use super::layer::{Row, Table};
 use crate::hashing::Hasher;
 use crate::parallel::in_chunks;
 use crate::read::gis::attributes::OTHER_COLUMN;
@@ -37,41 +37,43 @@ impl Type {
 }
 
 /// The rows' fields as the columns of one table.
-pub struct Columns<'a> {
-    names: IndexMap<&'a str, Option<Type>, Hasher>,
+pub struct Columns {
+    names: IndexMap<String, Option<Type>, Hasher>,
     /// The names, made distinct whatever their case.
     pub headings: Vec<String>,
     pub types: Vec<Type>,
 }
 
-impl<'a> Columns<'a> {
-    pub fn of(layer: &'a Layer) -> Self {
+impl Columns {
+    pub fn of(layer: &dyn Table) -> Self {
         Self::of_all(&[layer])
     }
 
-    pub fn of_all(layers: &[&'a Layer]) -> Self {
-        let mut names: IndexMap<_, _, Hasher> =
-            layers.iter().flat_map(|layer| layer.columns).map(|&name| (name, None)).collect();
+    pub fn of_all(layers: &[&dyn Table]) -> Self {
+        let mut names: IndexMap<_, _, Hasher> = layers
+            .iter()
+            .flat_map(|layer| layer.outline().columns)
+            .map(|&name| (name.to_owned(), None))
+            .collect();
         let mut has_others = false;
-        let types = |rows: &'a [Row]| {
-            let mut types = IndexMap::<_, Type, Hasher>::default();
-            for (name, json) in rows.iter().flat_map(|row| row.fields.unparsed()) {
-                let kind = types.entry(name).or_insert(Type::Boolean);
-                *kind = Type::of(json).max(*kind);
+        let mut add = |rows: &[Row]| {
+            for (name, own) in in_chunks(rows, types).flatten() {
+                match names.get_mut(name) {
+                    Some(kind) => *kind = (*kind).max(Some(own)),
+                    None => match names.len() < MOST_COLUMNS {
+                        true => _ = names.insert(name.into(), Some(own)),
+                        false => has_others = true,
+                    },
+                }
             }
-            types
         };
-        for (name, own) in layers.iter().flat_map(|layer| in_chunks(&layer.rows, types)).flatten() {
-            if names.len() < MOST_COLUMNS || names.contains_key(name) {
-                let kind = names.entry(name).or_default();
-                *kind = (*kind).max(Some(own));
-            } else {
-                has_others = true;
-            }
-        }
+        layers.iter().for_each(|layer| layer.each(&mut add));
         let mut taken: HashSet<String> = ["fid", "geom", ""].map(str::to_owned).into();
         let all = || {
-            names.iter().map(|(&name, &kind)| (name, kind)).chain(has_others.then_some((OTHER_COLUMN, None)))
+            names
+                .iter()
+                .map(|(name, &kind)| (&**name, kind))
+                .chain(has_others.then_some((OTHER_COLUMN, None)))
         };
         let distinct = |(name, _): (&str, _)| {
             let mut heading = name.replace(char::is_control, " ");
@@ -90,7 +92,7 @@ impl<'a> Columns<'a> {
         let mut next = 0;
         for (name, value) in row.fields.unparsed() {
             // Fields nearly always come in the columns' order.
-            let is_next = self.names.get_index(next).is_some_and(|own| *own.0 == name);
+            let is_next = self.names.get_index(next).is_some_and(|own| own.0 == name);
             match if is_next { Some(next) } else { self.names.get_index_of(name) } {
                 Some(column) => (cells[column], next) = (Some(Cow::Borrowed(value)), column + 1),
                 None => _ = others.insert(name, row.fields.get(name)),
@@ -101,4 +103,13 @@ impl<'a> Columns<'a> {
         }
         cells
     }
+}
+
+fn types(rows: &[Row]) -> IndexMap<&str, Type, Hasher> {
+    let mut types = IndexMap::default();
+    for (name, json) in rows.iter().flat_map(|row| row.fields.unparsed()) {
+        let kind = types.entry(name).or_insert(Type::Boolean);
+        *kind = Type::of(json).max(*kind);
+    }
+    types
 }

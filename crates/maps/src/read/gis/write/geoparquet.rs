@@ -29,7 +29,7 @@ pub fn geoparquet(
     is_geographic: bool,
     mut out: impl Write,
 ) -> io::Result<()> {
-    let columns = Columns::of_all(layers);
+    let columns = Columns::of_all(&Vec::from_iter(layers.iter().map(|&layer| layer as _)));
     let mut about = json!({"encoding": "WKB", "geometry_types": []});
     if !is_geographic {
         about["crs"] = json!(null);

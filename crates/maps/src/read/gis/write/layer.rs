@@ -3,6 +3,8 @@
 use crate::earth::Position;
 use crate::read::gis::attributes::Fields;
 use crate::read::gis::geometry::Shape;
+use rayon::prelude::*;
+use std::io;
 
 pub struct Layer {
     pub name: &'static str,
@@ -17,6 +19,45 @@ pub struct Row {
     /// Empty if it has no place.
     pub polyline: Vec<Position>,
     pub fields: Fields,
+}
+
+/// A layer whose rows need not all be in memory. They come in slabs, each large enough for all threads.
+pub trait Table: Sync {
+    /// Its name, shape and columns. Its rows are not to be read there.
+    fn outline(&self) -> &Layer;
+
+    fn count(&self) -> usize;
+
+    /// Its south-west corner, and its north-east one.
+    fn bounds(&self) -> Option<[Position; 2]>;
+
+    /// In order.
+    fn try_each(&self, work: &mut dyn FnMut(&[Row]) -> io::Result<()>) -> io::Result<()>;
+
+    fn each(&self, work: &mut dyn FnMut(&[Row])) {
+        _ = self.try_each(&mut |rows| {
+            work(rows);
+            Ok(())
+        });
+    }
+}
+
+impl Table for Layer {
+    fn outline(&self) -> &Layer {
+        self
+    }
+
+    fn count(&self) -> usize {
+        self.rows.len()
+    }
+
+    fn bounds(&self) -> Option<[Position; 2]> {
+        self.rows.par_iter().filter_map(Row::bounds).reduce_with(around_both)
+    }
+
+    fn try_each(&self, work: &mut dyn FnMut(&[Row]) -> io::Result<()>) -> io::Result<()> {
+        work(&self.rows)
+    }
 }
 
 impl Row {

@@ -10,12 +10,14 @@ mod pages;
 mod rtree;
 mod shapefiles;
 mod sheets;
+mod spool;
 
 pub use geojson::geojson;
 pub use geopackage::geopackage;
 pub use geoparquet::geoparquet;
-pub use layer::{Layer, Row};
+pub use layer::{Layer, Row, Table};
 pub use ours::what_else_is_in;
 pub use shapefiles::shapefiles;
 pub(crate) use sheets::defuse_formula;
 pub use sheets::{csv, xlsx};
+pub use spool::Spool;

@@ -154,6 +154,10 @@ impl Leaves {
     }
 }
 
+/// A table's leaves so far, each with its last key. The last one waits, since it is the root if it is the only one.
+#[derive(Default)]
+pub struct Filling(Vec<(u32, u64)>, Option<Page>);
+
 pub struct Database<W> {
     schema: Connection,
     /// The pages that SQLite made, which have each table's root.
@@ -177,6 +181,18 @@ impl<W: Write + Seek> Database<W> {
         count: usize,
         row: impl Fn(usize, &mut Record) -> Option<u64> + Sync,
     ) -> io::Result<()> {
+        let mut filling = Filling::default();
+        self.add_rows(&mut filling, count, row)?;
+        self.close(table, filling)
+    }
+
+    /// The same for some of its rows, whose keys are above those before.
+    pub fn add_rows(
+        &mut self,
+        Filling(level, last): &mut Filling,
+        count: usize,
+        row: impl Fn(usize, &mut Record) -> Option<u64> + Sync,
+    ) -> io::Result<()> {
         let parts = in_ranges(count, |numbers| {
             let (mut leaves, mut record, mut payload, mut cell) = <(Leaves, Record, _, _)>::default();
             for number in numbers {
@@ -186,14 +202,16 @@ impl<W: Write + Seek> Database<W> {
             }
             leaves.0
         });
-        // The last page of a level waits, since it is the root if it is the only one.
-        let (mut level, mut last) = (Vec::new(), None);
         for (mut leaf, spills) in parts.flatten() {
             for (link, rest) in spills {
                 leaf.bytes[link..link + LINK_BYTES].copy_from_slice(&self.add_chain(&rest)?.to_be_bytes());
             }
             level.extend(last.replace(leaf).map(|page| self.add_child(page)).transpose()?);
         }
+        Ok(())
+    }
+
+    pub fn close(&mut self, table: &str, Filling(mut level, mut last): Filling) -> io::Result<()> {
         while let Some(page) = last.take_if(|_| !level.is_empty()) {
             level.push(self.add_child(page)?);
             // They are shared evenly, since a page with one child is not allowed.

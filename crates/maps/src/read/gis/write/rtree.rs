@@ -1,7 +1,7 @@
 //! A GeoPackage's spatial index, packed at once by sort-tile-recursive (Leutenegger, Lopez and Edgington, 1997) into the three
 //! tables in which SQLite keeps an R-tree.
 
-use super::layer::Layer;
+use super::layer::Row;
 use super::pages::{Database, Record};
 use rayon::prelude::*;
 use std::io::{self, Seek, Write};
@@ -13,7 +13,7 @@ const ROOT: u32 = 1;
 
 /// A row, or a node, and its bounds: west, east, south and north.
 #[derive(Clone, Copy)]
-struct Entry(u32, [f32; 4]);
+pub struct Entry(u32, [f32; 4]);
 
 /// The standard's triggers need functions that only a GIS has. Ours fire only for a shape or a key, so that any SQLite can
 /// edit an attribute.
@@ -37,15 +37,25 @@ pub fn schema(table: &str) -> String {
     )
 }
 
-pub fn fill(database: &mut Database<impl Write + Seek>, layer: &Layer) -> io::Result<()> {
-    let entries = layer.rows.par_iter().enumerate().filter_map(|(number, row)| {
+/// Of rows that come after so many.
+pub fn entries(rows: &[Row], before: usize) -> impl ParallelIterator<Item = Entry> {
+    rows.par_iter().enumerate().filter_map(move |(number, row)| {
         let [low, high] = row.bounds()?;
         let [[west, south], [east, north]] =
             [low.map(|own| (own as f32).next_down()), high.map(|own| (own as f32).next_up())];
-        Some(Entry(number as u32 + 1, [west, east, south, north]))
-    });
+        Some(Entry((before + number) as u32 + 1, [west, east, south, north]))
+    })
+}
+
+/// For the layer of this name, which has so many rows.
+pub fn fill(
+    database: &mut Database<impl Write + Seek>,
+    name: &str,
+    count: usize,
+    entries: Vec<Entry>,
+) -> io::Result<()> {
     // The entries of all nodes but the root, from the leaves up.
-    let (mut levels, mut top, mut last) = (Vec::new(), Vec::from_par_iter(entries), ROOT);
+    let (mut levels, mut top, mut last) = (Vec::new(), entries, ROOT);
     while top.len() > PER_NODE {
         tile(&mut top);
         let nodes = top.par_chunks(PER_NODE).enumerate();
@@ -56,14 +66,14 @@ pub fn fill(database: &mut Database<impl Write + Seek>, layer: &Layer) -> io::Re
     }
     let nodes =
         Vec::from_iter([&top[..]].into_iter().chain(levels.iter().flat_map(|level| level.chunks(PER_NODE))));
-    let table = |ending: &str| format!("rtree_{}_geom_{ending}", layer.name);
+    let table = |ending: &str| format!("rtree_{name}_geom_{ending}");
     database.fill(&table("node"), nodes.len(), |place, record| {
         record.blob(|blob| add_node(nodes[place], if place == 0 { levels.len() } else { 0 }, blob));
         Some(place as u64 + 1)
     })?;
 
     let leaves = levels.first().map_or(0..1, |rows| 1..1 + rows.len().div_ceil(PER_NODE));
-    let (mut of_rows, mut of_nodes) = (vec![0; layer.rows.len() + 1], vec![0; nodes.len() + 1]);
+    let (mut of_rows, mut of_nodes) = (vec![0; count + 1], vec![0; nodes.len() + 1]);
     for (place, node) in nodes.iter().enumerate() {
         let holders = if leaves.contains(&place) { &mut of_rows } else { &mut of_nodes };
         node.iter().for_each(|&Entry(own, _)| holders[own as usize] = place as u32 + 1);

@@ -1,0 +1,155 @@
+//! The plan of a file in pieces, drawn district by district. Neither the graph nor the legend is ever whole in memory, and the
+//! rows are kept packed. They are those of the whole, and in its order (journal/a-countrys-files.md).
+
+use super::atlas::Atlas;
+use super::detail::Detail;
+use super::district::{self, District, damaged};
+use super::division::Division;
+use super::layers::Plan;
+use super::{draw, tree};
+use crate::ImportError;
+use crate::model::legend::Entry;
+use crate::model::lineage::Lineage;
+use crate::read::gis::write::Spool;
+use api::Answer;
+use pieces::{Facts, File};
+use rayon::prelude::*;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, PoisonError};
+use steiner::Instance;
+use steiner::format::{Amount, start};
+
+/// A piece with more readers has a stretch that spans the country, such as that of all links. It is read first, or all would wait.
+const MOST_NEIGHBOURS: usize = 32;
+
+/// A file in pieces that was imported from roads.
+pub struct Country {
+    file: Vec<u8>,
+    hash: String,
+    detail: Detail,
+}
+
+/// An answer's edges, found in a country.
+pub struct Laying<'a> {
+    file: File<'a>,
+    division: Division,
+    /// It has no graph, and only the legend's entries that have no place.
+    frame: Atlas,
+    tips: Vec<usize>,
+}
+
+fn fault(error: impl ToString) -> ImportError {
+    ImportError(error.to_string())
+}
+
+impl Country {
+    pub fn is_one(file: &[u8], detail: &Detail) -> bool {
+        File::open(start::split(file).1).is_ok_and(|own| own.manifest.facts.is_of_roads)
+            && !detail.needs_the_whole()
+    }
+
+    /// For a file that [is one](Self::is_one).
+    pub fn new(mut file: Vec<u8>, detail: Detail) -> Result<Self, ImportError> {
+        file.drain(..start::split(&file).0.len());
+        let own = File::open(&file).and_then(|own| own.ensure_whole().map(|()| own)).map_err(fault)?;
+        Ok(Self { hash: own.short_hash(), file, detail })
+    }
+
+    pub fn hash(&self) -> &str {
+        &self.hash
+    }
+
+    pub fn into_file(self) -> Vec<u8> {
+        self.file
+    }
+
+    /// The whole, for a plan that cannot be [laid](Self::lay).
+    pub fn atlas(&self) -> Result<Atlas, ImportError> {
+        let instance = Instance::read(&self.file).map_err(fault)?;
+        Ok(Atlas::new(&self.file, instance.into()).in_detail(self.detail.clone()))
+    }
+
+    /// `None` for a plan that only the whole can tell: one with no exchange, with rings or forced routes, or with nothing dug.
+    pub fn lay(&self, edges: &[api::Edge]) -> Option<Laying<'_>> {
+        let (file, mut entries, mut tips) = (File::open(&self.file).ok()?, Vec::new(), Vec::new());
+        for legend in [file.head().ok()?, file.legend(file.pieces()).ok()?] {
+            let lines = Vec::from_iter(legend.lines());
+            for entry in Vec::from_par_iter(lines.into_par_iter().map(|(_, line)| Entry::of_line(line))) {
+                match entry? {
+                    Entry::Tips(mut all) => tips.append(&mut all),
+                    entry
+                    @ (Entry::Finding(_) | Entry::Recipe(_) | Entry::Banned(_) | Entry::MaxRoute(_)) => {
+                        entries.push(Some(entry))
+                    }
+                    entry => entries.push(Some(entry.is_of_the_head().then_some(entry)?)),
+                }
+            }
+        }
+        tips.sort_unstable();
+        let nothing = Arc::new(Instance::excerpt(&Facts::default(), Default::default(), Vec::new()).ok()?);
+        let frame =
+            Atlas::of(nothing, Lineage::of_hash(&self.file, &self.hash), entries.into_iter(), || false);
+        let division = Division::of(&file, edges, frame.recipe.as_ref()?.has_fees())?;
+        Some(Laying { file, division, frame: frame.in_detail(self.detail.clone()), tips })
+    }
+}
+
+impl Laying<'_> {
+    /// It fails unless the edges are a plan, and cost what the answer says. Its own edges are not read again.
+    /// `progress` is told the share that is done.
+    pub fn draw(self, answer: &Answer, progress: &(dyn Fn(f64) + Sync)) -> Result<Plan<Spool>, ImportError> {
+        let spools = draw::layers(true, Vec::new(), Vec::new()).map(Spool::new);
+        let cost = self.draw_districts(&spools, progress)?;
+        if answer.cost.as_ref().and_then(|own| Amount::parse(own.as_str())).as_ref() != Some(&cost) {
+            return Err(ImportError(format!("its edges cost {cost}, which is not what it says")));
+        }
+        let Self { division: Division { laid, .. }, frame, .. } = { self };
+        let tree = tree::write(laid.into_par_iter().map(|edge| edge as usize + 1).collect());
+        Ok(frame.sum_up(frame.head(answer, true, Some(tree)), spools, Vec::new(), None))
+    }
+
+    /// Threads take the pieces along their curve, and whoever brings a district its last share draws it. So few are open at once.
+    fn draw_districts(
+        &self,
+        [cables, sites]: &[Spool; 2],
+        progress: &(dyn Fn(f64) + Sync),
+    ) -> Result<Amount, ImportError> {
+        let Self { file, division, frame, tips } = self;
+        let mut order = Vec::from_iter(0..file.pieces());
+        order.sort_by_key(|&piece| division.readers[piece].len() <= MOST_NEIGHBOURS);
+        let mut missing = vec![0; order.len()];
+        division.readers.iter().flatten().for_each(|&district| missing[usize::from(district)] += 1);
+        let open =
+            Vec::from_iter(missing.into_iter().map(|missing| Mutex::new((missing, District::default()))));
+        let (next, done) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let work = || {
+            let mut cost = Amount::default();
+            while let Some(&piece) = order.get(next.fetch_add(1, Relaxed)) {
+                let complete = |(&number, share): (&u16, District)| {
+                    let (missing, district) =
+                        &mut *open[usize::from(number)].lock().unwrap_or_else(PoisonError::into_inner);
+                    district.add(share);
+                    *missing -= 1;
+                    (*missing == 0).then(|| (number, std::mem::take(district)))
+                };
+                let shares = division.readers[piece].iter().zip(district::shares(file, piece, division)?);
+                let draw = |(number, district): (u16, District)| {
+                    let drawn = district.draw(number, &file.manifest.facts, division, (frame, tips))?;
+                    drawn.rows.firsts.is_sorted().then_some(()).ok_or_else(damaged)?;
+                    cables.add(&drawn.rows.firsts, &drawn.rows.cables).map_err(fault)?;
+                    sites.add(&drawn.entries, &drawn.rows.sites).map_err(fault)?;
+                    progress((done.fetch_add(1, Relaxed) + 1) as f64 / order.len() as f64);
+                    Ok(drawn.cost)
+                };
+                let costs =
+                    Vec::from_iter(shares.filter_map(complete)).into_par_iter().with_max_len(1).map(draw);
+                costs.collect::<Result<Vec<_>, ImportError>>()?.iter().for_each(|own| cost += own);
+            }
+            Ok(cost)
+        };
+        // One that fails stops the others.
+        let costs = rayon::broadcast(|_| work().inspect_err(|_| next.store(order.len(), Relaxed)));
+        Ok(costs.into_iter().collect::<Result<Vec<_>, ImportError>>()?.iter().sum())
+    }
+}
