@@ -37,15 +37,7 @@ impl Model {
                     self.add(clause);
                 }
             }
-            Edit::Weigh { ref clause, weight, .. } => {
-                let id = self.find(clause).expect("a window's clauses are the model's");
-                let own = &mut self.clauses[id as usize];
-                (own.weight, own.is_sure) = (weight.map_or(own.weight, |weight| weight as Weight), true);
-                self.touched.extend_from_slice(clause);
-                if weight == Some(0) {
-                    self.take(id);
-                }
-            }
+            Edit::Weigh { .. } => unreachable!("only earlier releases probed clauses"),
             Edit::Twin { ends: [kept, gone], .. } => self.contract(kept, gone, books),
             Edit::Link { ref path, kept } => self.contract(kept, path[0] ^ path[1] ^ kept, books),
             Edit::Cut { ref path } => self.cut(path[0], path[path.len() - 1]),
@@ -101,7 +93,7 @@ impl Model {
     /// Whether this dead end may become part of the drops.
     fn can_fold(&self, vertex: Vertex) -> bool {
         let net = self[vertex].ways[0].cost - self[vertex].prize;
-        let worth = |clause: &Clause| if clause.is_sure { net } else { clause.weight };
+        let worth = |clause: &Clause| if clause.is_hard() { net } else { clause.weight };
         let is_nested =
             |a: &Clause, b: &Clause| is_subset(&a.members, &b.members) || is_subset(&b.members, &a.members);
         net <= 0
@@ -116,26 +108,21 @@ impl Model {
         let (net, mut clauses) = ((feed.cost - prize).max(0), self.take_all_at(vertex));
         clauses.sort_by_key(|clause| clause.members.len());
         self.offset += prize.min(feed.cost);
-        self.add(Clause {
-            members: Members::from_slice(&[feed.to]),
-            weight: (prize - feed.cost).max(0),
-            is_sure: false,
-        });
+        self.add(Clause { members: Members::from_slice(&[feed.to]), weight: (prize - feed.cost).max(0) });
         if net == 0 {
             books.fold(feed.name, &[]);
         }
         let mut left = net;
-        for Clause { mut members, weight, is_sure } in clauses {
-            let weight = if is_sure { weight.max(net) } else { weight };
+        for Clause { mut members, weight } in clauses {
             let paid = left.min(weight);
             left -= paid;
             members.retain(|member| *member != vertex);
             if paid > 0 && left == 0 && !members.contains(&feed.to) {
                 books.fold(feed.name, &members);
             }
-            self.add(Clause { members: members.clone(), weight: paid, is_sure: false });
+            self.add(Clause { members: members.clone(), weight: paid });
             members.push(feed.to);
-            self.add(Clause { members, weight: weight - paid, is_sure });
+            self.add(Clause { members, weight: weight - paid });
         }
     }
 }

@@ -1,9 +1,8 @@
 //! Shrinks a map whose sites are groups or prizes, where no junction is a terminal and the classical tests have no hold.
 //!
-//! The sites become clauses ([`model`]). A [`probe`] supposes that a junction, or a clause, is left out, and a contradiction
-//! makes it sure. That goes on [`window`] by window, and what is left becomes a graph again, the *kernel*.
+//! The sites become clauses ([`model`]). A [`probe`] supposes that a junction is left out, and a contradiction
+//! makes it a terminal. That goes on [`window`] by window, and what is left becomes a graph again, the *kernel*.
 
-mod bridge;
 mod draw;
 mod edits;
 mod far;
@@ -118,11 +117,10 @@ impl Rounds<'_> {
     fn run(&mut self) -> Option<()> {
         // Existing cable becomes one vertex, and each edit beside it would read all its clauses. A terminal has none.
         let is_crowded = |&vertex: &Vertex| self.model[vertex].clauses.len() > self.scale.window / 2;
-        self.probe_far(self.model.vertices().filter(is_crowded).collect(), false);
+        self.probe_far(self.model.vertices().filter(is_crowded).collect());
         self.tidy()?;
         for round in 0..PROBE_ROUNDS {
-            // With a reach, cases would take longer than all else before the first windows fail.
-            self.spread_terminals(round > 0 || self.scale.most_left > 1.0);
+            self.spread_terminals();
             let (windows, reach) = (self.cut(), self.scale.reach);
             let few = (windows.count() / PROBE_SAMPLE_SPACING).max(PROBE_LEAST_SAMPLE);
             let few = if round == 0 { few.min(windows.count()) } else { 0 };
@@ -177,14 +175,14 @@ impl Rounds<'_> {
     }
 
     /// No window can tell that its district is served at all, so a few probes go over the whole map.
-    fn spread_terminals(&mut self, tries_cases: bool) {
+    fn spread_terminals(&mut self) {
         let sample = self.sample(self.scale.far_spacing, |rounds, vertex| rounds.model[vertex].prize > 0);
-        self.probe_far(sample, tries_cases);
+        self.probe_far(sample);
     }
 
-    fn probe_far(&mut self, sample: Vec<Vertex>, tries_cases: bool) {
+    fn probe_far(&mut self, sample: Vec<Vertex>) {
         let mut reducer = Reducer::new(std::mem::take(&mut self.model), self.scale.reach);
-        reducer.spread_terminals(sample.into_iter().take_while(|_| !self.stop.load(Relaxed)), tries_cases);
+        reducer.spread_terminals(sample.into_iter().take_while(|_| !self.stop.load(Relaxed)));
         let touched = std::mem::take(&mut reducer.model.touched);
         reducer.around(touched).into_iter().for_each(|vertex| self.is_due[vertex as usize] = true);
         self.work += reducer.work();

@@ -42,8 +42,13 @@ pub(super) struct Clause {
     #[serde(with = "super::lists")]
     pub members: Members,
     pub weight: Weight,
-    /// Every optimal tree has one of the members. The kernel makes it hard.
-    pub is_sure: bool,
+}
+
+impl Clause {
+    #[inline]
+    pub fn is_hard(&self) -> bool {
+        self.weight == HARD
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -143,8 +148,8 @@ impl Model {
     }
 
     /// The members may come in any order, and twice.
-    pub fn add(&mut self, Clause { mut members, weight, is_sure }: Clause) {
-        if weight == 0 && !is_sure || members.iter().any(|&member| self[member].is_terminal) {
+    pub fn add(&mut self, Clause { mut members, weight }: Clause) {
+        if weight == 0 || members.iter().any(|&member| self[member].is_terminal) {
             return;
         }
         members.sort_unstable();
@@ -153,15 +158,14 @@ impl Model {
         let normal = |weight| if weight > HARD / 2 { HARD } else { weight };
         match members[..] {
             [] => self.offset += weight,
-            [only] if is_sure => self.require(only),
+            [only] if normal(weight) == HARD => self.require(only),
             [only] => self[only].prize += weight,
             _ => match self.find(&members) {
                 Some(id) => {
                     let clause = &mut self.clauses[id as usize];
-                    (clause.weight, clause.is_sure) =
-                        (normal(clause.weight + weight), clause.is_sure || is_sure);
+                    clause.weight = normal(clause.weight + weight);
                 }
-                None => self.push(Clause { members, weight: normal(weight), is_sure }),
+                None => self.push(Clause { members, weight: normal(weight) }),
             },
         }
     }

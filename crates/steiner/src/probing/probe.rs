@@ -4,7 +4,7 @@
 //! may lose more clauses, so the set snowballs. It is *refuted* when it takes in a terminal, or all of a hard clause.
 
 use super::marks::Marks;
-use super::model::{ClauseId, HARD, MOST_TOTAL, Model, Weight};
+use super::model::{HARD, Model, Weight};
 use super::wastes::Wastes;
 use crate::graph::Vertex;
 use crate::tuning::{PROBE_MOST_ISLAND, PROBE_MOST_WALK};
@@ -22,13 +22,11 @@ pub(super) enum Need {
 }
 
 /// Each vertex with the cost of the edge to it.
-pub(super) type Walk = SmallVec<[(Vertex, Weight); PROBE_MOST_WALK]>;
+type Walk = SmallVec<[(Vertex, Weight); PROBE_MOST_WALK]>;
 
 #[derive(Clone, Copy)]
 pub(super) enum Reason {
     Assumed,
-    /// One of the two ends of a bridge.
-    Case,
     /// It pays to go on to this neighbour.
     Follows(Vertex),
     /// It pays to hang these of [`Prober::branches`] from it.
@@ -52,11 +50,11 @@ pub(super) struct Entry {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Twig {
-    pub vertex: Vertex,
-    pub parent: u32,
+struct Twig {
+    vertex: Vertex,
+    parent: u32,
     /// With the edge from its parent, and the twigs beyond it that pay.
-    pub gain: Weight,
+    gain: Weight,
 }
 
 #[derive(Default)]
@@ -73,19 +71,17 @@ pub(super) struct Prober {
     ranks: Vec<u32>,
     /// The clauses whose members are all out.
     lost: Marks,
-    /// A clause that has another weight for now. Then no sure clause is trusted.
-    trial: Option<(ClauseId, Weight)>,
     /// No branch gains more.
     at_stake: Weight,
     /// So many entries have had their neighbours looked at.
     followed: usize,
     /// Their neighbours, of which some may be out by now.
-    pub frontier: Vec<Vertex>,
+    frontier: Vec<Vertex>,
     queued: Marks,
     wastes: Wastes,
     seen: Marks,
     counted: Marks,
-    pub twigs: Vec<Twig>,
+    twigs: Vec<Twig>,
     /// By entry, while a witness is written.
     pub needs: Vec<Need>,
 }
@@ -95,7 +91,7 @@ impl Prober {
         Self { reach, ..Self::default() }
     }
 
-    pub fn begin(&mut self, model: &Model, trial: Option<ClauseId>) {
+    pub fn begin(&mut self, model: &Model) {
         self.entries.drain(..).for_each(|entry| self.ranks[entry.vertex as usize] = IN);
         self.ranks.resize(model.vertices().len(), IN);
         self.queued.clear(self.ranks.len());
@@ -103,7 +99,7 @@ impl Prober {
         self.lost.clear(model.clauses.len());
         self.branches.clear();
         self.frontier.clear();
-        (self.refuted, self.trial, self.at_stake, self.followed) = (None, trial.map(|id| (id, 0)), 0, 0);
+        (self.refuted, self.at_stake, self.followed) = (None, 0, 0);
     }
 
     #[inline]
@@ -116,29 +112,12 @@ impl Prober {
         self.rank(vertex) != IN
     }
 
-    #[inline]
-    pub fn is_out_or_beside(&self, vertex: Vertex) -> bool {
-        self.is_out(vertex) || self.queued.has(vertex)
-    }
-
     pub fn is_full(&self) -> bool {
         self.entries.len() >= self.reach
     }
 
-    pub fn trusts(&self) -> bool {
-        self.trial.is_none()
-    }
-
     fn goes_on(&self) -> bool {
         self.refuted.is_none() && !self.is_full()
-    }
-
-    fn weight(&self, model: &Model, id: ClauseId) -> Weight {
-        self.trial.filter(|trial| trial.0 == id).map_or(model.clause(id).weight, |trial| trial.1)
-    }
-
-    pub fn is_fatal(&self, model: &Model, id: ClauseId) -> bool {
-        self.weight(model, id) == HARD || self.trusts() && model.clause(id).is_sure
     }
 
     /// `gain` is that of the branch that rules it out.
@@ -149,9 +128,9 @@ impl Prober {
         for &id in &junction.clauses {
             if model.clause(id).members.iter().all(|&member| self.is_out(member)) {
                 self.lost.add(id);
-                match self.is_fatal(model, id) {
+                match model.clause(id).is_hard() {
                     true => is_refuted = true,
-                    false => own += self.weight(model, id),
+                    false => own += model.clause(id).weight,
                 }
             }
         }
@@ -171,23 +150,8 @@ impl Prober {
         self.spread(model);
     }
 
-    /// To where it had come to rest with so many entries.
-    pub fn go_back(&mut self, model: &Model, count: usize) {
-        for Entry { vertex, own, .. } in self.entries.drain(count..) {
-            (self.ranks[vertex as usize], self.at_stake) = (IN, self.at_stake - own);
-            model[vertex].clauses.iter().for_each(|&id| self.lost.remove(id));
-        }
-        self.needs.truncate(count);
-        self.wastes.clear(self.ranks.len());
-        self.queued.clear(self.ranks.len());
-        let ways = self.entries.iter().flat_map(|entry| &model[entry.vertex].ways).map(|way| way.to);
-        self.frontier.clear();
-        self.frontier.extend(ways.filter(|&next| self.ranks[next as usize] == IN && self.queued.add(next)));
-        (self.refuted, self.followed) = (None, count);
-    }
-
     /// The cheap deductions come first.
-    pub fn spread(&mut self, model: &Model) {
+    fn spread(&mut self, model: &Model) {
         self.follow(model);
         while self.goes_on() {
             self.settle(model);
@@ -230,7 +194,7 @@ impl Prober {
     }
 
     fn try_branches(&mut self, model: &Model, vertex: Vertex) {
-        if let Some((reason, gain)) = self.best_branch(model, vertex, 0) {
+        if let Some((reason, gain)) = self.best_branch(model, vertex) {
             self.leave_out(model, vertex, reason, gain);
         } else if let Some(reason) = self.retraction(model, vertex) {
             self.leave_out(model, vertex, reason, 0);
@@ -239,7 +203,7 @@ impl Prober {
 
     /// A tree of the vertices that are out, breadth first from `root`, by edges that cost less than `limit`.
     /// Returns the least cost of the others.
-    pub fn grow_twigs(&mut self, model: &Model, root: Vertex, limit: Weight) -> Weight {
+    fn grow_twigs(&mut self, model: &Model, root: Vertex, limit: Weight) -> Weight {
         self.twigs.clear();
         self.twigs.push(Twig { vertex: root, parent: 0, gain: 0 });
         self.seen.clear(self.ranks.len());
@@ -254,7 +218,7 @@ impl Prober {
                     let mut gain = model[way.to].prize - way.cost;
                     for &id in &model[way.to].clauses {
                         if self.lost.has(id) && self.counted.add(id) {
-                            gain += self.weight(model, id);
+                            gain += model.clause(id).weight;
                         }
                     }
                     self.twigs.push(Twig { vertex: way.to, parent, gain });
@@ -270,17 +234,16 @@ impl Prober {
         too_dear
     }
 
-    /// The branch into the vertices that are out by which a tree that has `root` would gain most, if that is over `least`.
-    fn best_branch(&mut self, model: &Model, root: Vertex, least: Weight) -> Option<(Reason, Weight)> {
+    /// The branch into the vertices that are out by which a tree that has `root` would gain most, if any would.
+    fn best_branch(&mut self, model: &Model, root: Vertex) -> Option<(Reason, Weight)> {
         self.work += 10 + 2 * model[root].ways.len() as u64;
-        let is_ample = self.at_stake >= 2 * MOST_TOTAL;
-        (self.at_stake - self.wastes.of(root, is_ample) > least).then_some(())?;
-        model[root].ways.iter().find(|way| self.is_out(way.to) && self.at_stake - way.cost > least)?;
+        (self.at_stake > self.wastes.of(root)).then_some(())?;
+        model[root].ways.iter().find(|way| self.is_out(way.to) && self.at_stake > way.cost)?;
         let too_dear = self.grow_twigs(model, root, self.at_stake);
         let tops = self.twigs.iter().enumerate().skip(1).take_while(|(_, twig)| twig.parent == 0);
         let (gain, top) = tops.map(|(place, twig)| (twig.gain, place)).max()?;
-        self.wastes.note(root, is_ample, too_dear.min(self.at_stake - gain));
-        (gain > least).then_some(())?;
+        self.wastes.note(root, too_dear.min(self.at_stake - gain));
+        (gain > 0).then_some(())?;
         let start = self.branches.len() as u32;
         for place in top..self.twigs.len() {
             let Twig { vertex, parent, gain } = self.twigs[place];
@@ -293,10 +256,10 @@ impl Prober {
         Some((Reason::Beside(start, self.branches.len() as u32), gain))
     }
 
-    /// From `start`, for as long as there is just one way on, and no tree `may_end`.
-    pub fn walk(&self, model: &Model, start: Vertex, may_end: impl Fn(Vertex) -> bool) -> Walk {
+    /// From `start`, for as long as there is just one way on, and no tree may end.
+    fn walk(&self, model: &Model, start: Vertex) -> Walk {
         let (mut walk, mut before, mut at) = (Walk::from_slice(&[(start, 0)]), start, start);
-        while walk.len() < PROBE_MOST_WALK && !may_end(at) {
+        while walk.len() < PROBE_MOST_WALK && model.is_open(at) {
             let mut ways = model[at].ways.iter().filter(|way| way.to != before && !self.is_out(way.to));
             let (Some(way), None) = (ways.next(), ways.next()) else { break };
             walk.push((way.to, way.cost));
@@ -307,7 +270,7 @@ impl Prober {
 
     /// If a tree could only end at `leaf`, and would gain by ending sooner.
     fn retraction(&mut self, model: &Model, leaf: Vertex) -> Option<Reason> {
-        let walk = self.walk(model, leaf, |at| !model.is_open(at));
+        let walk = self.walk(model, leaf);
         (walk.len() > 1).then_some(())?;
         self.work += 25 * walk.len() as u64;
         // A clause is lost with the member that is nearest to the rest of the tree.
@@ -353,32 +316,5 @@ impl Prober {
         let reason = Reason::Island(self.entries.len() as u32, (self.entries.len() + size) as u32);
         island[..size].iter().for_each(|&vertex| self.leave_out(model, vertex, reason, 0));
         true
-    }
-
-    /// Raises the weight on trial until the probe is refuted. `None` if that takes more than `most`.
-    pub fn least_weight(&mut self, model: &Model, most: Weight) -> Option<Weight> {
-        let (id, mut weight) = self.trial?;
-        while self.goes_on() {
-            // With an ample weight, each branch shows what it lacks.
-            let at_stake = self.at_stake - weight;
-            (self.trial, self.at_stake) = (Some((id, 2 * MOST_TOTAL)), at_stake + 2 * MOST_TOTAL);
-            let enough = (2 * MOST_TOTAL - most).max(MOST_TOTAL);
-            let mut best: Option<(Weight, Vertex, Reason)> = None;
-            for place in 0..self.frontier.len() {
-                let vertex = self.frontier[place];
-                if !self.is_out(vertex)
-                    && let Some((reason, gain)) =
-                        self.best_branch(model, vertex, best.map_or(enough, |best| best.0))
-                {
-                    best = Some((gain, vertex, reason));
-                }
-            }
-            let (gain, vertex, reason) = best?;
-            weight = weight.max(2 * MOST_TOTAL + 1 - gain);
-            (self.trial, self.at_stake) = (Some((id, weight)), at_stake + weight);
-            self.leave_out(model, vertex, reason, gain + weight - 2 * MOST_TOTAL);
-            self.spread(model);
-        }
-        self.refuted.map(|_| weight)
     }
 }

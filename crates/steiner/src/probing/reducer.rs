@@ -2,12 +2,12 @@
 
 use super::far::Grower;
 use super::marks::Marks;
-use super::model::{ClauseId, Members, Model, Way, Weight, is_subset};
+use super::model::{Members, Model, Way};
 use super::paths::Walker;
 use super::probe::Prober;
 use crate::graph::Vertex;
-use crate::tuning::{PROBE_GRACE, PROBE_LEAST_PASS_YIELD, PROBE_MOST_MEMBERS, PROBE_MOST_WORK_PER_EDIT};
-use proof::format::{Deduction, Edit, Probe};
+use crate::tuning::{PROBE_GRACE, PROBE_LEAST_PASS_YIELD, PROBE_MOST_WORK_PER_EDIT};
+use proof::format::Edit;
 
 pub(super) const WORK_PER_EDIT: u64 = 300;
 
@@ -90,23 +90,6 @@ impl Reducer {
             self.try_distances(vertex);
             self.tidy();
         }
-        let mut ids =
-            Vec::from_iter(due.iter().flat_map(|&vertex| self.model[vertex].clauses.iter().copied()));
-        // A small clause that is sure spares the probes of those around it.
-        ids.sort_unstable_by_key(|&id| (self.model.clause(id).members.len(), id));
-        ids.dedup();
-        for id in ids {
-            if !goes_on(self) {
-                return;
-            }
-            let mut next = Some(id);
-            while let Some(id) =
-                next.filter(|&id| (1..=PROBE_MOST_MEMBERS).contains(&self.model.clause(id).members.len()))
-            {
-                next = self.probe_clause(id);
-            }
-            self.tidy();
-        }
     }
 
     fn is_in_doubt(&self, vertex: Vertex) -> bool {
@@ -128,19 +111,17 @@ impl Reducer {
     }
 
     fn probe(&mut self, vertex: Vertex) {
-        self.prober.begin(&self.model, None);
+        self.prober.begin(&self.model);
         self.prober.assume(&self.model, vertex);
     }
 
     /// Probes these vertices as far as it takes, and makes no other edit.
-    pub fn spread_terminals(&mut self, vertices: impl Iterator<Item = Vertex>, tries_cases: bool) {
+    pub fn spread_terminals(&mut self, vertices: impl Iterator<Item = Vertex>) {
         self.hopeless.clear(self.model.vertices().len());
         for vertex in vertices {
             if self.is_in_doubt(vertex) && !self.hopeless.has(vertex) {
                 self.probe(vertex);
-                if tries_cases || self.prober.refuted.is_some() || self.prober.is_full() {
-                    self.require_if_refuted(vertex);
-                }
+                self.require_if_refuted(vertex);
             }
         }
     }
@@ -152,7 +133,7 @@ impl Reducer {
                 self.prober.entries.iter().for_each(|entry| _ = self.hopeless.add(entry.vertex));
             }
         }
-        let probe = self.prober.refute_by_cases(&self.model);
+        let probe = self.prober.refuted.map(|_| self.prober.witness(&self.model, &[]));
         probe.map(|probe| self.apply(Edit::Require { vertex, probe })).is_some()
     }
 
@@ -194,66 +175,5 @@ impl Reducer {
             }
         }
         false
-    }
-
-    /// Returns the clause that it has become, if that is worth another probe.
-    fn probe_clause(&mut self, id: ClauseId) -> Option<ClauseId> {
-        let clause = self.model.clause(id).clone();
-        if clause.is_sure && self.subsume(&clause.members) {
-            return self.model.find(&clause.members);
-        }
-        self.prober.begin(&self.model, Some(id));
-        let mut kept = Vec::new();
-        for &member in &clause.members {
-            if self.prober.refuted.is_none() && !self.prober.is_out(member) {
-                kept.push(member);
-                self.prober.assume(&self.model, member);
-            }
-        }
-        if kept.len() < clause.members.len() {
-            let gone = Vec::from_iter(clause.members.iter().copied().filter(|member| !kept.contains(member)));
-            let probe = self.prober.witness(&self.model, &gone);
-            self.apply(Edit::Shorten { kept: kept.clone(), gone, probe });
-            return self.model.find(&kept);
-        }
-        let Some(least) = self.prober.least_weight(&self.model, clause.weight) else {
-            return (!clause.is_sure && self.make_sure(kept) && self.subsume(&clause.members)).then_some(id);
-        };
-        let probe = self.prober.witness(&self.model, &[]);
-        // The kernel must keep a clause that an exchange has refuted, or its dearer trees would not map back.
-        let is_implied = probe.0.iter().all(|it| matches!(it, Deduction::Assume(_) | Deduction::Island(_)));
-        let weight: Weight = if is_implied { 0 } else { least.max(1) };
-        if is_implied || weight < clause.weight || weight == clause.weight && !clause.is_sure {
-            self.apply(Edit::Weigh { clause: kept, weight: Some(weight as u64), probe });
-        }
-        (!is_implied && self.model.clause(id).is_sure && self.subsume(&clause.members)).then_some(id)
-    }
-
-    /// At its own weight, so that it can trust the others.
-    fn make_sure(&mut self, clause: Vec<Vertex>) -> bool {
-        self.prober.begin(&self.model, None);
-        for &member in &clause {
-            if self.prober.refuted.is_none() && !self.prober.is_out(member) {
-                self.prober.assume(&self.model, member);
-            }
-        }
-        let probe = self.prober.refute_by_cases(&self.model);
-        probe.map(|probe| self.apply(Edit::Weigh { clause, weight: None, probe })).is_some()
-    }
-
-    /// Adds to a sure clause the weights of all that hold it. Says whether there were any.
-    fn subsume(&mut self, members: &[Vertex]) -> bool {
-        let larger = self.model.clauses_at(members[0]).filter(|other| is_subset(members, &other.members));
-        let mut gone = Vec::from_iter(
-            larger.flat_map(|other| &other.members).copied().filter(|it| !members.contains(it)),
-        );
-        gone.sort_unstable();
-        gone.dedup();
-        let is_any = !gone.is_empty();
-        if is_any {
-            let probe = Probe(members.iter().map(|&member| Deduction::Assume(member)).collect());
-            self.apply(Edit::Shorten { kept: members.to_vec(), gone, probe });
-        }
-        is_any
     }
 }

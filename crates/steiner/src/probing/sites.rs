@@ -85,7 +85,7 @@ fn with_clauses(map: &impl Map, is_leaf: &[bool], stop: &AtomicBool) -> Option<(
             if weight > 0 {
                 room = room.checked_sub(count)?;
                 let members = links[..count].iter().map(|link| link.1).collect();
-                model.add(Clause { members, weight, is_sure: weight == HARD });
+                model.add(Clause { members, weight });
             }
         }
         model.touched.clear();
@@ -105,7 +105,7 @@ pub(super) fn pack(
     largest_first.sort_by_key(|&id| std::cmp::Reverse(model.clause(id).members.len()));
     let prize_of = |model: &mut Model, vertex: Vertex| {
         let weight = std::mem::take(&mut model[vertex].prize);
-        (weight > 0).then(|| Clause { members: Members::from_slice(&[vertex]), weight, is_sure: false })
+        (weight > 0).then(|| Clause { members: Members::from_slice(&[vertex]), weight })
     };
     let (mut sites, mut chain) = (Vec::new(), Vec::new());
     for id in largest_first {
@@ -134,13 +134,13 @@ fn site(
     fallback: impl Fn(Vertex) -> Vertex,
 ) -> Option<Vec<(Vertex, Cost)>> {
     let (mut links, mut paid, mut inner) = (Vec::new(), 0, Members::new());
-    for Clause { members, weight, is_sure } in chain {
+    for Clause { members, weight } in chain {
         for &member in &members {
             if inner.binary_search(&member).is_err() {
                 links.push((member, paid));
             }
         }
-        if is_sure {
+        if weight == HARD {
             return Some(links);
         }
         (paid, inner) = (paid + weight as Cost, members);

@@ -9,15 +9,14 @@ use crate::graph::Vertex;
 #[derive(Default)]
 pub(super) struct Wastes {
     known: Marks,
-    /// Of any branch, and of one that must reach the clause on trial.
-    least: Vec<[Weight; 2]>,
+    least: Vec<Weight>,
 }
 
 impl Wastes {
     #[inline]
     pub fn clear(&mut self, vertices: usize) {
         self.known.clear(vertices);
-        self.least.resize(vertices, [0; 2]);
+        self.least.resize(vertices, 0);
     }
 
     #[inline]
@@ -26,14 +25,13 @@ impl Wastes {
     }
 
     #[inline]
-    pub fn of(&self, root: Vertex, reaches_trial: bool) -> Weight {
-        if self.known.has(root) { self.least[root as usize][usize::from(reaches_trial)] } else { 0 }
+    pub fn of(&self, root: Vertex) -> Weight {
+        if self.known.has(root) { self.least[root as usize] } else { 0 }
     }
 
     #[inline]
-    pub fn note(&mut self, root: Vertex, reaches_trial: bool, waste: Weight) {
-        let any = if reaches_trial { self.of(root, false) } else { waste };
-        self.least[root as usize] = [any, waste.max(self.of(root, true))];
+    pub fn note(&mut self, root: Vertex, waste: Weight) {
+        self.least[root as usize] = waste;
         self.known.add(root);
     }
 }

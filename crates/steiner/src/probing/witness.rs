@@ -10,7 +10,7 @@ impl Prober {
     pub fn witness(&mut self, model: &Model, out: &[Vertex]) -> Probe {
         self.needs.clear();
         self.need_conclusion(model, out);
-        Probe(self.deductions(model, 0))
+        Probe(self.deductions(model))
     }
 
     /// If it was out before that entry.
@@ -30,18 +30,18 @@ impl Prober {
         clause.members.iter().all(|&member| self.rank(member) < before)
     }
 
-    pub fn need_conclusion(&mut self, model: &Model, out: &[Vertex]) {
+    fn need_conclusion(&mut self, model: &Model, out: &[Vertex]) {
         let Some(rank) = self.refuted else { return self.need_all(out.iter().copied(), u32::MAX) };
         let last = self.entries[rank as usize].vertex;
         let mut ids = model[last].clauses.iter().copied();
-        let fatal = ids.find(|&id| self.is_fatal(model, id) && self.was_lost(model.clause(id), rank + 1));
+        let fatal = ids.find(|&id| model.clause(id).is_hard() && self.was_lost(model.clause(id), rank + 1));
         self.need_all(
             fatal.into_iter().flat_map(|id| model.clause(id).members.iter().copied()).chain([last]),
             rank + 1,
         );
     }
 
-    pub fn need_branch(&mut self, model: &Model, branch: &[Vertex], before: u32) {
+    fn need_branch(&mut self, model: &Model, branch: &[Vertex], before: u32) {
         for &vertex in branch {
             self.need(vertex, Need::Out, before);
             for clause in model.clauses_at(vertex) {
@@ -52,7 +52,7 @@ impl Prober {
         }
     }
 
-    pub fn need_walk(&mut self, model: &Model, start: Vertex, walked: u8, before: u32) {
+    fn need_walk(&mut self, model: &Model, start: Vertex, walked: u8, before: u32) {
         let (mut last, mut at) = (start, start);
         for _ in 0..walked {
             let mut ways = model[at].ways.iter().map(|way| way.to);
@@ -61,11 +61,11 @@ impl Prober {
         }
     }
 
-    /// Adds what the entries that are needed rest on, from the last down to this one.
-    fn trace(&mut self, model: &Model, first: usize) {
+    /// Adds what the entries that are needed rest on, from the last down.
+    fn trace(&mut self, model: &Model) {
         let (branches, mut last_branch) = (std::mem::take(&mut self.branches), u32::MAX);
         self.needs.resize(self.entries.len(), Need::Nothing);
-        for rank in (first as u32..self.entries.len() as u32).rev() {
+        for rank in (0..self.entries.len() as u32).rev() {
             let (Entry { vertex, reason, .. }, need) =
                 (self.entries[rank as usize], self.needs[rank as usize]);
             if need == Need::Worth {
@@ -73,7 +73,7 @@ impl Prober {
             }
             match reason {
                 _ if need == Need::Nothing => {}
-                Reason::Assumed | Reason::Case => {}
+                Reason::Assumed => {}
                 Reason::Follows(next) => self.need(next, Need::Worth, rank),
                 // A later entry has had all of this branch, and more.
                 Reason::Beside(start, _) if start == last_branch => {}
@@ -98,20 +98,20 @@ impl Prober {
         self.branches = branches;
     }
 
-    /// Of the entries from this one on that are needed.
-    pub fn deductions(&mut self, model: &Model, first: usize) -> Vec<Deduction> {
-        self.trace(model, first);
-        self.work += 30 * (self.entries.len() - first) as u64;
+    /// Of the entries that are needed.
+    fn deductions(&mut self, model: &Model) -> Vec<Deduction> {
+        self.trace(model);
+        self.work += 30 * self.entries.len() as u64;
         // The branch that the checker holds.
         let (mut deductions, mut held) = (Vec::new(), 0..0);
-        for rank in (first..self.entries.len()).filter(|&rank| self.needs[rank] > Need::Nothing) {
+        for rank in (0..self.entries.len()).filter(|&rank| self.needs[rank] > Need::Nothing) {
             let Entry { vertex, reason, .. } = self.entries[rank];
             let deduction = match reason {
                 Reason::Assumed => Deduction::Assume(vertex),
                 Reason::Follows(next) => Deduction::Follow { vertex, next },
                 Reason::Retracts { walked, dropped } => Deduction::Retract { vertex, walked, dropped },
                 Reason::Island(first, _) if rank == first as usize => Deduction::Island(vertex),
-                Reason::Island(..) | Reason::Case => continue,
+                Reason::Island(..) => continue,
                 Reason::Beside(start, end) => {
                     if held.is_empty() || held.start != start {
                         deductions.push(Deduction::Begin(self.branches[start as usize]));
