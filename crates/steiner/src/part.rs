@@ -9,7 +9,8 @@ use crate::heuristic::{self, Tree};
 use crate::nested::NewSolver;
 use crate::tuning::{
     MESH_FEWEST_EDGES, MESH_VERTICES_PER_TERMINAL, MESH_WIDEST_SITE, MOST_RIM_SHARE,
-    REACH_MOST_REDUCED_EDGES, SITES_MOST_EDGES_EACH, SITES_MOST_REDUCED_EDGES,
+    REACH_MOST_REDUCED_EDGES, SITES_MOST_EDGES_EACH, SITES_MOST_REDUCED_EDGES, TOWN_FEWEST_EDGES,
+    TOWN_MOST_EDGES_PER_CORNER,
 };
 use crate::{Settings, bitmap};
 use search::{Context, Cost, Solution};
@@ -21,20 +22,22 @@ pub(crate) struct Size {
     pub terminals: usize,
     /// The groups and prizes among them that have few edges.
     pub narrow_sites: usize,
+    /// The edges of those.
+    pub drops: usize,
     /// The vertices that only mark where a street comes within reach of a site.
     pub rim_points: usize,
 }
 
 impl Size {
     pub fn of(graph: &Graph) -> Self {
+        let (narrow_sites, drops) =
+            narrow_sites(graph.roles().map(|(at, role)| (role, graph.neighbours(at))));
         Self {
             vertices: graph.vertex_count(),
             edges: graph.edges().len(),
             terminals: graph.terminals().len(),
-            narrow_sites: graph
-                .roles()
-                .filter(|&(at, role)| is_narrow_site(role, graph.neighbours(at)))
-                .count(),
+            narrow_sites,
+            drops,
             rim_points: rim_points(
                 graph.terminals().iter().copied(),
                 |vertex| graph.neighbours(vertex),
@@ -65,9 +68,26 @@ impl Size {
     /// Whether it is a large map with a site every few streets. The tests by distances take a seventh of that, for as much
     /// work as they save the LP, and half of theirs is on one thread (journal/a-million-premises.md).
     pub fn is_full_of_sites(self) -> bool {
-        self.edges > SITES_MOST_REDUCED_EDGES
-            && self.edges < SITES_MOST_EDGES_EACH * self.narrow_sites
-            && !self.is_fine_mesh()
+        self.edges > SITES_MOST_REDUCED_EDGES && self.has_many_sites() || self.is_town_with_drops()
+    }
+
+    fn has_many_sites(self) -> bool {
+        self.edges < SITES_MOST_EDGES_EACH * self.narrow_sites && !self.is_fine_mesh()
+    }
+
+    /// Whether it has many sites, on streets that seldom fork. Its LP works on whole streets, and is then the quickest
+    /// method at any size (journal/streets.md).
+    pub fn is_town_with_drops(self) -> bool {
+        let [corners, streets, drops] = [
+            self.vertices.saturating_sub(self.narrow_sites),
+            self.edges.saturating_sub(self.drops),
+            self.drops,
+        ]
+        .map(|it| it as f64);
+        self.edges > TOWN_FEWEST_EDGES
+            && self.has_many_sites()
+            && streets < TOWN_MOST_EDGES_PER_CORNER[0] * corners
+            && drops < TOWN_MOST_EDGES_PER_CORNER[1] * corners
     }
 
     /// Whether it is a large map whose sites have a reach. Tests by distances take longer there than they save the LP.
@@ -78,6 +98,12 @@ impl Size {
 
 pub(crate) fn is_narrow_site(role: Role, links: &[Neighbour]) -> bool {
     role.is_site() && links.len() <= MESH_WIDEST_SITE
+}
+
+/// How many of these terminals are, and their edges.
+pub(crate) fn narrow_sites<'a>(terminals: impl Iterator<Item = (Role, &'a [Neighbour])>) -> (usize, usize) {
+    let narrow = terminals.filter(|&(role, links)| is_narrow_site(role, links));
+    narrow.fold((0, 0), |(sites, drops), (_, links)| (sites + 1, drops + links.len()))
 }
 
 /// One that several sites share counts for each.

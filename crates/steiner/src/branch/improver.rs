@@ -75,13 +75,13 @@ impl Improver {
     }
 }
 
-/// Moving one vertex at a time gets nowhere along a street with many sites' rims on it, where only whole branches pay,
+/// Moving one vertex at a time gets nowhere along a street with many sites' rims or drops on it, where only whole branches pay,
 /// or on a large map.
 fn suits(graph: &Graph) -> bool {
     let size = Size::of(graph);
     let is_large_map =
         size.terminals > WEIGHTING_MOST_TERMINALS && size.edges <= WEIGHTING_MAP_DENSITY * size.vertices;
-    !is_large_map && size.plain_share() >= 0.5 && Hub::of(graph).is_none()
+    !is_large_map && !size.is_town_with_drops() && size.plain_share() >= 0.5 && Hub::of(graph).is_none()
 }
 
 fn trial(part: &Part) -> f64 {

@@ -1,6 +1,7 @@
 //! Ways to find good trees quickly. They prove nothing.
 
 mod branches;
+pub(crate) mod gaps;
 mod homes;
 mod insertion;
 mod key_moves;

@@ -1,5 +1,6 @@
 //! The first rows and duals: a dual ascent (Wong 1984) that remembers its cuts.
 
+use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::levels::Levels;
 use super::row::{Kind, Row};
@@ -87,6 +88,24 @@ pub fn cuts_round_sites(graph: &Graph, digraph: &Digraph, effort: &mut Effort) -
         }
     }
     levels.rows
+}
+
+/// An ascent has a cut for each point that it passes. Along a chain the last implies the others, and takes their duals.
+pub(super) fn at_exits(rows: Vec<Row>, digraph: &Digraph, chains: &Chains) -> Vec<Row> {
+    let (mut merged, mut arcs) = (Vec::<Row>::new(), vec![]);
+    for (row, sink) in rows.iter().filter_map(|row| Some((row, row.sink()?))) {
+        arcs.clear();
+        arcs.extend(
+            row.arcs().iter().map(|&arc| chains.exit(arc, sink)).filter(|&arc| digraph.alive[arc as usize]),
+        );
+        arcs.sort_unstable();
+        arcs.dedup();
+        match merged.last_mut().filter(|last| last.arcs() == arcs) {
+            Some(last) => last.dual += row.dual,
+            None => merged.push(Row::new(row.kind, arcs.iter().copied(), []).with_dual(row.dual)),
+        }
+    }
+    merged
 }
 
 /// With the same vertices, and the leaves' tolls.

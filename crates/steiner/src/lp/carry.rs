@@ -92,6 +92,8 @@ pub(super) struct Flow<'a> {
     inlets: Vec<Inlet>,
     /// The links along which the present sink is served, as they were.
     parted: Vec<(usize, Link)>,
+    /// The streets that are split at its taps: the link into each one's far end, and the taps.
+    tapped: Vec<(usize, [Link; 2], Range<Vertex>)>,
     arrived: i32,
     /// The links that were given more capacity to find the next nested cut.
     widened: Vec<usize>,
@@ -140,6 +142,7 @@ impl<'a> Flow<'a> {
             active,
             inlets,
             parted,
+            tapped: vec![],
             arrived: 0,
             widened,
             pledged: vec![0.0; chains.count()],
@@ -208,7 +211,12 @@ impl<'a> Flow<'a> {
         let Self { digraph, chains, values, creep, .. } = *self;
         let capacity =
             |arc: Arc| if digraph.alive[arc as usize] { units(values[arc as usize] + creep) } else { 0 };
-        for inlet in chains.inlets(digraph, sink).iter() {
+        let inlets = chains.inlets(digraph, sink);
+        let street = |inlet: &super::rims::Inlet| inlet.tap.and_then(|tap| chains.chain_of(tap));
+        for taps in inlets.chunk_by(|a, b| street(a) == street(b)) {
+            street(&taps[0]).into_iter().for_each(|chain| self.split(chain, taps, capacity));
+        }
+        for inlet in inlets.iter().filter(|inlet| inlet.tap.is_none()) {
             let mut room = inlet.arc.map_or(WHOLE, capacity);
             if let Some(chain) = inlet.chain {
                 let slot = self.slots[chain as usize] as usize;
@@ -230,6 +238,61 @@ impl<'a> Flow<'a> {
         }
     }
 
+    /// Each tap becomes a junction, for as long as its sink is served.
+    fn split(&mut self, chain: Chain, taps: &[super::rims::Inlet], capacity: impl Fn(Arc) -> i32) {
+        let (chains, far) = (self.chains, self.slots[chain as usize] as usize);
+        let whole @ [there, back] = [self.links[far], self.links[self.links[far].twin as usize]];
+        let lasts = [chain, chain ^ 1].map(|chain| capacity(chains.last(chain)));
+        let part = |way: usize, arc: Arc, tail: Vertex, twin: usize| Link {
+            tail,
+            arc: Some(arc).filter(|&arc| self.digraph.alive[arc as usize]),
+            residual: whole[way].residual + (capacity(arc) - lasts[way]).max(0),
+            flow: whole[way].flow,
+            twin: twin as u32,
+        };
+        let (first, mut tail, mut behind) = (self.states.len() as Vertex, there.tail, there.twin as usize);
+        for same in taps.chunk_by(|a, b| a.tap == b.tap) {
+            let (Some(tap), point, slot) = (same[0].tap, self.states.len() as Vertex, self.links.len())
+            else {
+                continue;
+            };
+            (self.links[behind].tail, self.links[behind].twin) = (point, slot as u32);
+            self.links.extend([part(0, tap, tail, behind), part(1, chains.facing(tap), back.tail, far)]);
+            let mut state = State::default();
+            for inlet in same {
+                let room = inlet.arc.map_or(WHOLE, &capacity);
+                self.inlets.push(Inlet { vertex: point, arc: inlet.live_arc(self.digraph), capacity: room });
+                state.room += i64::from(room);
+            }
+            self.states.push(state);
+            (tail, behind) = (point, slot + 1);
+        }
+        (self.links[far].tail, self.links[far].twin) = (tail, behind as u32);
+        self.tapped.push((far, whole, first..self.states.len() as Vertex));
+    }
+
+    /// What is left at the taps goes to the ends of their streets. The flow along those changes as little as it can.
+    fn join(&mut self, least_of_source: i32) {
+        for (far, [there, back], taps) in self.tapped.drain(..) {
+            let (near, is_source) = (
+                there.twin as usize,
+                self.states[taps.start as usize..taps.end as usize].iter().any(|tap| tap.is_source),
+            );
+            let (entering, leaving) = (-self.links[near].flow, self.links[far].flow);
+            let flow = there.flow.min(entering).max(leaving);
+            for (slot, link, flow, rest) in
+                [(far, there, flow, entering - flow), (near, back, -flow, flow - leaving)]
+            {
+                self.links[slot] = Link { residual: (link.residual + link.flow - flow).max(0), flow, ..link };
+                let end = &mut self.states[link.tail as usize];
+                end.excess = end.excess.saturating_add(rest.max(0));
+                end.is_source |= is_source && rest >= least_of_source;
+            }
+        }
+        self.links.truncate(self.slots.len());
+        self.states.truncate(self.first.len() - 1);
+    }
+
     /// What the sink has taken goes back to where it came from.
     fn close(&mut self, mut missing: i32, makes_sources: bool) {
         self.parted.drain(..).rev().for_each(|(slot, link)| self.links[slot] = link);
@@ -237,6 +300,11 @@ impl<'a> Flow<'a> {
             .iter()
             .for_each(|inlet| self.states[inlet.vertex as usize].room -= i64::from(inlet.capacity));
         let nearly_whole = nearly_whole(self.chains, self.creep);
+        if let Some((_, [there, back], _)) = self.tapped.first() {
+            let end = if there.residual > back.residual { there.tail } else { back.tail };
+            let state = &mut self.states[end as usize];
+            state.excess = state.excess.saturating_add(std::mem::take(&mut missing));
+        }
         for inlet in self.inlets.drain(..) {
             let state = &mut self.states[inlet.vertex as usize];
             let taken = (-std::mem::take(&mut state.room)).min(i32::MAX.into()) as i32;
@@ -251,6 +319,7 @@ impl<'a> Flow<'a> {
             state.is_source |= makes_sources && taken >= units(nearly_whole) && is_entered()
                 || self.skims && taken >= units(SKIM_SOURCE_SHARE);
         }
+        self.join(units(nearly_whole));
     }
 
     /// Whether less than `enough` can arrive, as a search of at most so many junctions shows. That has stopped at a cut.
@@ -266,7 +335,13 @@ impl<'a> Flow<'a> {
     }
 
     fn slots(&self, head: Vertex) -> Range<usize> {
-        self.first[head as usize] as usize..self.first[head as usize + 1] as usize
+        match self.first.get(head as usize..head as usize + 2) {
+            Some(&[start, end]) => start as usize..end as usize,
+            _ => {
+                let start = self.slots.len() + 2 * (head as usize + 1 - self.first.len());
+                start..start + 2
+            }
+        }
     }
 
     fn is_reached(&self, vertex: Vertex) -> bool {
@@ -305,7 +380,8 @@ impl<'a> Flow<'a> {
         for slot in Vec::from_iter(self.crossing()) {
             let link = &mut self.links[slot];
             // There is no next cut beyond a source. And a hub's edge is short, but only one of them may be used.
-            if self.states[link.tail as usize].is_source {
+            let is_split = slot >= self.slots.len() || link.tail as usize + 1 >= self.first.len();
+            if is_split || self.states[link.tail as usize].is_source {
                 continue;
             }
             self.pledged[slot] += surplus as f32;

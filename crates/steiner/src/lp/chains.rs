@@ -32,33 +32,45 @@ pub(super) struct Chains {
     inlets: Vec<Inlet>,
     first_inlets: Vec<u32>,
     are_long: bool,
+    has_taps: bool,
 }
 
 impl Chains {
     /// Unless `may_join`, every edge is a chain of its own.
     pub fn new(digraph: &Digraph, may_join: bool) -> Self {
-        let is_inner = |vertex: Vertex| {
-            let (leaves, ways): (Vec<_>, Vec<_>) =
-                digraph.links(vertex).iter().partition(|link| digraph.is_leaf(link.0));
-            let is_free = |&(_, arc): &(Vertex, Arc)| digraph.costs[arc as usize / 2] == 0;
-            !digraph.required[vertex as usize]
-                && ways.len() == 2
-                && ways.iter().all(|way: &(Vertex, Arc)| way.0 != digraph.root)
-                && !leaves.is_empty()
-                && leaves.iter().all(is_free)
+        let is_along = |vertex: Vertex| {
+            let ways = || digraph.links(vertex).iter().filter(|link| !digraph.is_leaf(link.0));
+            may_join
+                && !digraph.required[vertex as usize]
+                && ways().count() == 2
+                && digraph.links(vertex).len() > 2
+                && ways().all(|way| way.0 != digraph.root)
         };
-        let is_junction = |vertex| !(digraph.is_leaf(vertex) || may_join && is_inner(vertex));
+        let is_on_rims = |vertex| is_along(vertex) && !has_drops(digraph, vertex);
+        let streets = digraph.vertices().filter(|&vertex| !digraph.is_leaf(vertex));
+        let ends = streets.flat_map(|vertex| digraph.links(vertex)).filter(|link| !digraph.is_leaf(link.0));
+        let has_reach = 4 * digraph.vertices().filter(|&vertex| is_on_rims(vertex)).count() > ends.count();
+        let may_tap = !has_reach && !digraph.is_swept;
+        let is_inner = |vertex| if may_tap { is_along(vertex) } else { is_on_rims(vertex) };
+        let is_junction = |vertex| !(digraph.is_leaf(vertex) || is_inner(vertex));
         Self::with_junctions(digraph, digraph.vertices().map(is_junction).collect())
     }
 
     /// Those of a place that has some of these chains whole.
     pub fn of_place(&self, place: &Digraph, is_junction: Vec<bool>) -> Self {
-        Self { are_long: self.are_long, ..Self::with_junctions(place, is_junction) }
+        Self { are_long: self.are_long, ..Self::with_taps(place, is_junction, self.has_taps) }
     }
 
     /// Every other vertex is a leaf, or lies along a street.
     pub fn with_junctions(digraph: &Digraph, is_junction: Vec<bool>) -> Self {
+        let is_inner = |&vertex: &Vertex| !is_junction[vertex as usize] && !digraph.is_leaf(vertex);
+        let has_taps = digraph.vertices().filter(is_inner).any(|vertex| has_drops(digraph, vertex));
+        Self::with_taps(digraph, is_junction, has_taps)
+    }
+
+    fn with_taps(digraph: &Digraph, is_junction: Vec<bool>, has_taps: bool) -> Self {
         let mut own = Self::between(digraph, is_junction);
+        (own.has_taps, own.are_long) = (has_taps, own.are_long && !has_taps);
         let effort = &mut Effort::new(u64::MAX, &|| false);
         let stretch = effort.stretch(digraph.vertex_count()).max(CHAINS_LEAST_STRETCH);
         let found = effort.share(digraph.vertices().step_by(stretch), |first, _| {
@@ -127,6 +139,7 @@ impl Chains {
         let (inlets, first_inlets) = (vec![], vec![0]);
         Self {
             are_long: arcs.len() > 2 * tails.len(),
+            has_taps: false,
             junctions,
             arcs,
             starts,
@@ -144,9 +157,20 @@ impl Chains {
         let (mut inlets, mut along) = (vec![], vec![]);
         for (vertex, arc) in ways {
             match self.junction(vertex) {
-                Some(junction) => inlets.push(Inlet { junction, arc, chain: None }),
+                Some(junction) => inlets.push(Inlet { junction, arc, chain: None, tap: None }),
+                None if self.has_taps && arc.is_some() => {
+                    let homes = digraph.links(vertex).iter().map(|link| self.homes[link.1 as usize]);
+                    inlets.extend(homes.filter(|home| home.0 != NOWHERE).min().map(|(chain, place)| {
+                        let (chain, tap) = (chain & !1, self.arcs[place as usize]);
+                        let tap = if self.chain_of(tap) == Some(chain) { tap } else { self.facing(tap) };
+                        Inlet { junction: self.tail(chain), arc, chain: None, tap: Some(tap) }
+                    }));
+                }
                 None => along.extend(digraph.links(vertex).iter().map(|link| self.homes[link.1 as usize])),
             }
+        }
+        if self.has_taps {
+            inlets.sort_by_key(|inlet| inlet.tap.map(|tap| self.homes[tap as usize]));
         }
         along.sort_unstable();
         along.dedup_by_key(|&mut (chain, _)| chain);
@@ -154,6 +178,7 @@ impl Chains {
             junction: self.tails[chain as usize],
             arc: Some(self.arcs[place as usize]),
             chain: Some(chain),
+            tap: None,
         }));
         inlets
     }
@@ -179,9 +204,37 @@ impl Chains {
         self.tails.len()
     }
 
-    /// Whether most arcs are within chains.
+    /// Whether most arcs are within chains, whose points serve their sites for nothing.
     pub fn are_long(&self) -> bool {
         self.are_long
+    }
+
+    /// The vertices within them.
+    pub fn point_count(&self) -> usize {
+        (self.arcs.len() - self.count()) / 2
+    }
+
+    /// Whether drops start within chains.
+    pub fn has_taps(&self) -> bool {
+        self.has_taps
+    }
+
+    /// The other arc into the point that this one enters.
+    #[inline]
+    pub fn facing(&self, arc: Arc) -> Arc {
+        self.arcs[self.homes[arc as usize].1 as usize + 1] ^ 1
+    }
+
+    /// The arc that any way to the sink has if it has this one, and beyond which it may leave their chain.
+    pub fn exit(&self, arc: Arc, sink: Vertex) -> Arc {
+        let (chain, place) = self.homes[arc as usize];
+        if chain == NOWHERE {
+            return arc;
+        }
+        let taps = self.inlets_of_leaf(sink).iter().filter_map(|inlet| inlet.tap);
+        let ahead = taps.map(|tap| self.homes[if chain % 2 == 0 { tap } else { self.facing(tap) } as usize]);
+        let next = ahead.filter(|home| home.0 == chain && home.1 >= place).min();
+        next.map_or(self.last(chain), |home| self.arcs[home.1 as usize])
     }
 
     /// Those of several arcs.
@@ -229,6 +282,11 @@ impl Chains {
             }
         }
     }
+}
+
+/// Whether a leaf pays for being served here.
+fn has_drops(digraph: &Digraph, vertex: Vertex) -> bool {
+    digraph.links(vertex).iter().any(|link| digraph.is_leaf(link.0) && digraph.costs[link.1 as usize / 2] > 0)
 }
 
 #[inline]

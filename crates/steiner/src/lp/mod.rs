@@ -25,6 +25,7 @@ mod mesh;
 mod parity;
 mod place;
 mod places;
+mod pools;
 mod region;
 mod rims;
 pub(crate) mod row;
@@ -33,6 +34,8 @@ mod saved;
 mod separate;
 mod shard;
 mod side;
+#[cfg(test)]
+mod street_tests;
 #[cfg(test)]
 mod tests;
 mod tour;

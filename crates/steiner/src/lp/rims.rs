@@ -21,6 +21,8 @@ pub(super) struct Inlet {
     pub arc: Option<Arc>,
     /// The chain of that arc, unless it is the leaf's own.
     pub chain: Option<Chain>,
+    /// If the leaf's own arc starts within a chain from the junction, the arc that leads there.
+    pub tap: Option<Arc>,
 }
 
 impl Inlet {

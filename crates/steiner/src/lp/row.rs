@@ -205,7 +205,8 @@ fn at_vertices(
     let is_junction =
         |vertex| chains.map_or(!digraph.is_leaf(vertex), |chains| chains.junction(vertex).is_some());
     // A branch can end just inside a chain for next to nothing.
-    let starts_chain = |arc: Arc| chains.is_some_and(|chains| !chains.around(arc).1.is_empty());
+    let starts_chain =
+        |arc: Arc| chains.is_some_and(|chains| !chains.has_taps() && !chains.around(arc).1.is_empty());
     for vertex in digraph.vertices().filter(|&vertex| vertex != digraph.root && is_junction(vertex)) {
         let entering = || digraph.incoming(vertex).map(|link| link.1);
         let leaving = || digraph.outgoing(vertex).map(|link| link.1);
@@ -226,25 +227,4 @@ fn at_vertices(
         }
     }
     rows
-}
-
-/// For each two arcs of a chain that follow each other in these `rows`, and whose values are in use and within `margin`.
-pub(super) fn tight_along_chains<'a>(
-    chains: &Chains,
-    rows: impl Iterator<Item = &'a Row>,
-    values: &[f64],
-    margin: f64,
-) -> Vec<Row> {
-    let (mut is_in_a_row, mut tight) = (vec![false; values.len()], vec![]);
-    rows.flat_map(Row::arcs).for_each(|&arc| is_in_a_row[arc as usize] = true);
-    for arcs in chains.long_ones() {
-        let used = arcs.iter().copied().take_while(|&arc| values[arc as usize] > margin);
-        let mut used = used.filter(|&arc| is_in_a_row[arc as usize]).peekable();
-        while let Some((first, &second)) = used.next().zip(used.peek()) {
-            if values[first as usize] < values[second as usize] + margin {
-                tight.push(Row::new(Kind::Falls(first, second), [first], [second]));
-            }
-        }
-    }
-    tight
 }

@@ -181,25 +181,33 @@ impl Tour<'_> {
         let value = |inlet: &Inlet| inlet.arc.map_or(1.0, |arc| values[arc as usize]);
         let stop = |&sink: &Vertex| {
             let inlets = chains.inlets(digraph, sink);
+            // The end of a tap's street from which more of the tree comes.
+            let feeder = |inlet: &Inlet| {
+                let ways = inlet.tap.into_iter().flat_map(|tap| [tap, chains.facing(tap)]);
+                let way = ways.max_by(|&a, &b| values[a as usize].total_cmp(&values[b as usize]));
+                way.and_then(|way| chains.chain_of(way)).map_or(inlet.junction, |chain| chains.tail(chain))
+            };
             let is_spare = !has_rows[sink as usize]
                 && !matches!(inlets[..], [] | [Inlet { chain: None, .. }])
                 && digraph.is_leaf(sink)
                 && chains.are_long();
-            let share = |inlet: &Inlet| value(inlet).min(inflows[inlet.junction as usize]);
+            let share = |inlet: &Inlet| {
+                let at_tap = |tap: u32| values[tap as usize] + values[chains.facing(tap) as usize];
+                value(inlet).min(inlet.tap.map_or(inflows[inlet.junction as usize], at_tap))
+            };
             if is_spare && inlets.iter().any(|inlet| share(inlet) >= self.enough_for_spare) {
                 return None;
             }
             // Sites that the root serves for their prizes are no neighbours for that.
             let merit = |inlet: &Inlet| if inlet.junction == junctions.root { -1.0 } else { share(inlet) };
             let best = inlets.iter().max_by(|a, b| merit(a).total_cmp(&merit(b)));
-            let rank = best.map_or(u32::MAX, |best| ranks[best.junction as usize]);
+            let rank = best.map_or(u32::MAX, |best| ranks[feeder(best) as usize]);
             // A source hides the cuts that hold it. Where groups overlap, or may be left out, those are other sinks' own.
             let is_forgone =
                 |inlet: &Inlet| inlet.junction == junctions.root && value(inlet) > 1.0 - NEARLY_WHOLE;
             let is_apart = !chains.are_long() && !inlets.iter().any(is_forgone);
-            let source = best
-                .filter(|best| is_apart || share(best) >= nearly_whole(chains, self.creep))
-                .map(|best| best.junction);
+            let source =
+                best.filter(|best| is_apart || share(best) >= nearly_whole(chains, self.creep)).map(feeder);
             Some(Stop { sink, is_spare, rank, source, surplus: None })
         };
         let share = if digraph.with_prizes.is_some() { SKIM_PRIZE_SHARE } else { SKIM_SINK_SHARE };

@@ -5,6 +5,7 @@
 //! Arcs at 0 or 1 drop out, so each fractional place is worked on by itself, and their gains add up.
 
 use super::parity::System;
+use super::pools::Pools;
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::tuning::{
@@ -18,21 +19,23 @@ use std::num::NonZeroU32;
 /// Violated cuts that follow from `rows`, and so hold wherever they do. They list about `most_arcs` in all.
 pub(super) fn violated_cuts(
     rows: &[&Row],
-    values: &[f64],
+    (values, pools): (&[f64], &Pools),
     most_arcs: usize,
     random: &mut impl Rng,
     effort: &mut Effort,
 ) -> Vec<Row> {
-    let (system, rows) = equations(rows, values, effort);
+    let (system, rows) = equations(rows, values, pools, effort);
     let passes = (0..ZERO_HALF_PASSES).map(|_| Pcg64Mcg::from_rng(random));
     let found = effort.share(passes, |mut random, effort| {
         let mut cuts = vec![];
         for parts in system.odd_sums(&mut random, effort) {
             effort.spend(parts.iter().map(|&row| 30 * rows[row].arcs().len() as u64).sum());
-            let mut cut = halve(parts.iter().map(|&row| rows[row]), values);
+            let parts = || parts.iter().map(|&row| rows[row]);
+            let evening = pools.evening(parts());
+            let mut cut = halve(parts().chain(&evening), values);
             let violation = -cut.slack(values);
             if violation > ZERO_HALF_LEAST_VIOLATION {
-                cut.parts = Some(parts.iter().map(|&row| rows[row].clone()).collect());
+                cut.parts = Some(parts().chain(&evening).cloned().collect());
                 cuts.push((violation / (cut.arcs().len() as f64 + 1.0).sqrt(), cut));
             }
         }
@@ -51,17 +54,23 @@ pub(super) fn violated_cuts(
 
 /// One for each nearly tight row that has a fractional arc, and those rows. An arc's variable is its value, or one
 /// less its value if that is smaller.
-fn equations<'a>(rows: &[&'a Row], values: &[f64], effort: &mut Effort) -> (System, Vec<&'a Row>) {
+fn equations<'a>(
+    rows: &[&'a Row],
+    values: &[f64],
+    pools: &Pools,
+    effort: &mut Effort,
+) -> (System, Vec<&'a Row>) {
     effort.spend(rows.iter().map(|row| 20 + 4 * row.arcs().len() as u64).sum());
     let (mut system, mut variables, mut taken) = (System::default(), vec![], vec![]);
-    let slot = |&value: &f64| {
+    let slot = |(arc, &value): (u32, &f64)| {
         let distance = value.min(1.0 - value) as f32;
-        (distance > ZERO_HALF_NEGLIGIBLE).then(|| {
+        (distance > ZERO_HALF_NEGLIGIBLE && pools.first(arc) == arc).then(|| {
             variables.push(system.variable(distance));
             NonZeroU32::MIN.saturating_add(variables.len() as u32 - 1)
         })
     };
-    let slots: Vec<_> = values.iter().map(slot).collect();
+    let mut slots: Vec<_> = (0..).zip(values).map(slot).collect();
+    (0..slots.len()).for_each(|arc| slots[arc] = slots[pools.first(arc as u32) as usize]);
     for &row in rows.iter().filter(|row| row.arcs().iter().any(|&arc| slots[arc as usize].is_some())) {
         let slack = row.slack(values).max(0.0) as f32;
         if slack < ZERO_HALF_MOST_SLACK {

@@ -71,6 +71,7 @@ impl Prover {
         let graph = &part.graph;
         match self {
             Self::Search(engine) => engine.may_win(part, stop),
+            Self::Treewidth if Size::of(graph).is_town_with_drops() => false,
             Self::Treewidth if graph.edges().len() > SITES_MOST_ORDERED_EDGES => {
                 2 * graph.leaves().count() <= graph.terminals().len()
             }

@@ -38,6 +38,7 @@ impl Cells {
                 edges: links / 2,
                 terminals: 1,
                 narrow_sites: 0,
+                drops: 0,
                 rim_points: 0,
             }) as usize
         };

@@ -191,6 +191,8 @@ pub(crate) const ZERO_HALF_CREEP: f64 = 3e-3;
 pub(crate) const ZERO_HALF_SHARE: f64 = 0.15;
 /// A row about one vertex is offered to them if its slack is below this.
 pub(crate) const ZERO_HALF_TIGHT_SLACK: f64 = 0.05;
+/// Arcs of a chain whose values differ by less are one variable.
+pub(crate) const ZERO_HALF_POOL_WIDTH: f64 = 0.01;
 /// The elimination is done this often, each time in another order.
 pub(crate) const ZERO_HALF_PASSES: usize = 3;
 /// An arc this close to 0 or 1 is left out of the elimination.

@@ -104,6 +104,9 @@ pub(crate) const SITES_MOST_LISTED_EDGES: usize = 10_000;
 /// A larger map, with fewer edges than this for each site, has its cut LP before any test by distances.
 pub(crate) const SITES_MOST_REDUCED_EDGES: usize = 60_000;
 pub(crate) const SITES_MOST_EDGES_EACH: usize = 8;
+/// So has a town of so many edges, if it has fewer edges of streets and fewer drops than these for each corner.
+pub(crate) const TOWN_FEWEST_EDGES: usize = 500;
+pub(crate) const TOWN_MOST_EDGES_PER_CORNER: [f64; 2] = [1.5, 3.0];
 /// One join may make no more partitions than this.
 pub(crate) const TREEWIDTH_MOST_STATES: usize = 1 << 20;
 
@@ -151,12 +154,9 @@ pub(crate) const PROBE_REACH: usize = 64;
 /// The most vertices of a dead end that it retracts, and of an island that it cuts off. The checker allows 255.
 pub(crate) const PROBE_MOST_WALK: usize = 24;
 pub(crate) const PROBE_MOST_ISLAND: usize = 12;
-/// A probe looks for a bridge while no more vertices are out, and for a gap of at most so many.
-pub(crate) const PROBE_BRIDGE_MOST_OUT: usize = 12;
-pub(crate) const PROBE_MOST_GAP: usize = 4;
 /// A search for a path that stands in for an edge looks at so many.
 pub(crate) const PROBE_MOST_ARCS: usize = 256;
-/// A clause with more members is not probed.
+/// A site with half as many edges is wide, and gives probes little hold.
 pub(crate) const PROBE_MOST_MEMBERS: usize = 32;
 /// Nor is a map whose edges are mostly of sites with so many. Two may be the ends of a plan that can start anywhere.
 pub(crate) const PROBE_GIANT_SITE_EDGES: usize = 256;

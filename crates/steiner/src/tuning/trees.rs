@@ -22,6 +22,23 @@ pub(crate) const FIRST_TREE_DROP_WEIGHT: u64 = 6;
 /// The work of removing a key vertex grows with the square of the pieces, and a hub of more is hardly ever needless.
 pub(crate) const KEY_VERTEX_MOST_PIECES: usize = 256;
 
+// ---- finding trees: moving the gaps of streets
+
+/// It stands in for the other moves if this share of the vertices lie within streets.
+pub(crate) const STREETS_LEAST_POINT_SHARE: f64 = 0.25;
+/// It ends with the sweep that has less than this share of all its gain.
+pub(crate) const GAPS_LEAST_GAIN: f64 = 0.03;
+pub(crate) const GAPS_MOST_SWEEPS: usize = 5;
+/// In one move. With one, a real city's first tree is left a fifth of a percent dearer.
+pub(crate) const GAPS_MOST_NEW_JUNCTIONS: u32 = 2;
+/// So many streets that share a site with a move follow it.
+pub(crate) const GAPS_MOST_FOLLOWERS: usize = 20;
+/// In junctions. So many at each end of a loop are priced afresh, and the others as they were.
+pub(crate) const GAPS_LONGEST_LOOP: usize = 400;
+pub(crate) const GAPS_NEAREST_TRIED: usize = 4;
+/// For reading the graph and writing the tree.
+pub(crate) const GAPS_WORK_PER_EDGE: u64 = 60;
+
 // ---- finding trees: beside a search
 
 /// After a find, a heuristic goes on until it has done this many times the work that the find took.

@@ -27,7 +27,7 @@ use crate::lp::gradient::Steps;
 use crate::lp::inequalities::Inequalities;
 use crate::lp::row::{Kind, Row};
 use crate::lp::windows::{Extent, Survey, Window};
-use crate::tuning::{LP_EDGES_PER_THREAD, LP_SMALL_CREEP, LP_SMALL_SHORTFALL};
+use crate::tuning::{LP_EDGES_PER_THREAD, LP_SMALL_CREEP, LP_SMALL_SHORTFALL, STREETS_LEAST_POINT_SHARE};
 use rand_pcg::Pcg64Mcg;
 use state::{Round, Sweeping};
 
@@ -172,6 +172,14 @@ impl CutLp {
     /// Whether further cuts are unlikely to raise the bound much.
     pub fn has_its_cuts(&self) -> bool {
         !self.is_sweeping() && self.is_nearly_feasible() && self.creep < LP_SMALL_CREEP
+    }
+
+    /// Whether its sites have drops, and many of its vertices are the points along streets at which those start.
+    pub fn is_along_streets(&self) -> bool {
+        let corners = self.digraph.vertex_count() - self.digraph.sinks.len();
+        let has_points =
+            |chains: &Chains| chains.point_count() as f64 > STREETS_LEAST_POINT_SHARE * corners as f64;
+        self.chains.as_ref().is_some_and(|chains| chains.has_taps() && has_points(chains))
     }
 
     pub fn has_long_chains(&self) -> bool {

@@ -4,12 +4,13 @@ use super::CutLp;
 use super::state::{Round, Violated};
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::lp::row::{Kind, Row, reduced_costs, tight_along_chains, tight_at_vertices, violated_at_vertices};
+use crate::lp::pools::Pools;
+use crate::lp::row::{Kind, Row, reduced_costs, tight_at_vertices, violated_at_vertices};
 use crate::lp::visits::Visits;
 use crate::lp::{separate, tour, zero_half};
 use crate::tuning::{
     CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, LEAST_CREEP, SPARE_MARGIN, SPARE_SHORTFALLS, SWEEP_LONGEST_HALVED,
-    ZERO_HALF_CREEP, ZERO_HALF_SHARE, ZERO_HALF_TIGHT_SLACK,
+    ZERO_HALF_CREEP, ZERO_HALF_SHARE,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -148,10 +149,10 @@ impl CutLp {
         // A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
         let chains = self.chains.as_deref();
         let mut tight = tight_at_vertices(&self.digraph, chains, values, self.feeds);
-        if let Some(chains) = chains {
-            let rows = rows.iter().chain(&tight);
-            tight.extend(tight_along_chains(chains, rows, values, ZERO_HALF_TIGHT_SLACK));
-        }
+        let long = chains.filter(|chains| chains.long_ones().next().is_some());
+        let mut pools =
+            long.map_or_else(Pools::default, |chains| Pools::new(chains, rows.iter().chain(&tight), values));
+        tight.append(&mut pools.steps);
         let others = rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_) | Kind::Rounded(_)));
         let others = others.filter(|row| !self.is_sweeping() || row.arcs().len() < SWEEP_LONGEST_HALVED);
         effort.spend(60 * tight.len() as u64);
@@ -159,6 +160,6 @@ impl CutLp {
         let size: usize = self.rows.iter().filter(is_plain).map(|row| row.arcs().len()).sum();
         let most_arcs = (ZERO_HALF_SHARE * size as f64) as usize;
         let rows: Vec<_> = others.chain(&tight).collect();
-        zero_half::violated_cuts(&rows, values, most_arcs, random, effort)
+        zero_half::violated_cuts(&rows, (values, &pools), most_arcs, random, effort)
     }
 }

@@ -45,6 +45,10 @@ impl CutLp {
             Some(graph) => ascent::cuts_round_sites(graph, &digraph, effort),
             None => ascent::first_cuts(&digraph, effort),
         };
+        let rows = match chains.as_ref().filter(|chains| chains.has_taps()) {
+            Some(chains) => ascent::at_exits(rows, &digraph, chains),
+            None => rows,
+        };
         let toll = toll.filter(|_| rows.is_empty());
         let mut own = Self::with_rows(digraph, chains, feeds, rows);
         own.rows.extend(toll);
@@ -148,7 +152,7 @@ impl CutLp {
     }
 
     /// For each arc, whether the tree has it.
-    pub(super) fn arcs_of(&self, graph: &Graph, tree: &Tree) -> Vec<bool> {
+    pub(in crate::lp) fn arcs_of(&self, graph: &Graph, tree: &Tree) -> Vec<bool> {
         let mut aim = vec![false; self.values.len()];
         let mut unseen = vec![false; graph.edges().len()];
         tree.edges.iter().for_each(|&edge| unseen[edge as usize] = true);

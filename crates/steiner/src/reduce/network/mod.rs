@@ -16,7 +16,7 @@ use super::history::{History, Origin};
 use crate::evidence::{Notes, Trail};
 use crate::graph::{EdgeId, Graph, Neighbour, Role, Vertex, capped_sum};
 use crate::lift::Fold;
-use crate::part::{Size, is_narrow_site};
+use crate::part::{Size, narrow_sites};
 use proof::format::{Cases, Step};
 use search::{Cost, Failure};
 use std::collections::VecDeque;
@@ -168,9 +168,15 @@ impl Network {
         let vertices = self.nodes.len().min(self.edge_count + 1);
         let rim_points =
             crate::part::rim_points(self.terminals(), |vertex| self.links(vertex), |site| self.is_leaf(site));
-        let narrow_sites =
-            self.terminals().filter(|&at| is_narrow_site(self.role(at), self.links(at))).count();
-        Size { vertices, edges: self.edge_count, terminals: self.terminal_count, narrow_sites, rim_points }
+        let (narrow_sites, drops) = narrow_sites(self.terminals().map(|at| (self.role(at), self.links(at))));
+        Size {
+            vertices,
+            edges: self.edge_count,
+            terminals: self.terminal_count,
+            narrow_sites,
+            drops,
+            rim_points,
+        }
     }
 
     pub fn terminals(&self) -> impl Iterator<Item = Vertex> {

@@ -40,7 +40,9 @@ impl Heuristic for Paths {
         let Some(mut tree) = follow_values(graph, relaxation, self.calls, effort) else { return };
         // Every corner that holds a site ends a key path, so there is nothing to exchange along a chain.
         let may_gain = self.settings.uses(Technique::Heuristics) && !relaxation.has_long_chains();
-        if may_gain && self.calls >= self.next_local_search {
+        if may_gain && relaxation.is_along_streets() {
+            tree = heuristic::gaps::improve(graph, &tree, effort).unwrap_or(tree);
+        } else if may_gain && self.calls >= self.next_local_search {
             effort.spend(LOCAL_SEARCH_WORK_PER_EDGE * graph.edges().len() as u64);
             tree = heuristic::local_search(graph, tree, &|| effort.interrupted());
             // A tree that is twice as far from the LP as the best one says that the next will be no good either.
@@ -60,9 +62,7 @@ pub(super) fn follow_values(
     effort: &mut Effort,
 ) -> Option<Tree> {
     effort.spend(WORK_PER_VISIT * graph.edges().len() as u64);
-    if 1.0 > 0.0
-        && let Some(inside) = relaxation.grow_tree(turn, effort)
-    {
+    if let Some(inside) = relaxation.grow_tree(turn, effort) {
         let tree = Tree::spanning(graph, &inside)?;
         let tree = heuristic::with_branches_that_pay(graph, tree);
         return Some(tree);
@@ -86,5 +86,6 @@ pub(super) fn follow_values(
         let scale = if is_prize && used(next.edge) < 0.5 { 1024.0 * 128.0 } else { 1024.0 };
         (digraph.costs[next.edge as usize] as f64 * scale * (1.01 - used(next.edge).min(1.0))) as u64
     })?;
-    Some(heuristic::with_branches_that_pay(graph, tree))
+    let is_pruned_later = relaxation.is_along_streets() && hub.is_none();
+    Some(if is_pruned_later { tree } else { heuristic::with_branches_that_pay(graph, tree) })
 }
