@@ -260,6 +260,11 @@ impl Host {
                 return self.use_disk(key, Operation::Write(id, value));
             }
             Effect::Read(key) => return self.use_disk(key, Operation::Read),
+            Effect::Join(join) => return self.use_disk(Key::File(join.job), Operation::Join(join)),
+            Effect::Cut(cut) => {
+                let events = self.events.clone();
+                tokio::task::spawn_blocking(move || drop(events.blocking_send(Event::Cut(cut.run()))));
+            }
             Effect::Look(expected) => {
                 let (looker, events) = (self.looker.clone(), self.events.clone());
                 tokio::task::spawn_blocking(move || {

@@ -21,6 +21,10 @@ pub fn convert(key: Key, record: &[u8]) -> Option<Bytes> {
         Key::File(_)
         | Key::Block(..)
         | Key::Blocks(_)
+        | Key::Piece(..)
+        | Key::Pieces(_)
+        | Key::Manifest(_)
+        | Key::Span(..)
         | Key::Plan(_)
         | Key::NextPlan(_)
         | Key::Copied

@@ -47,6 +47,7 @@ pub use base::host::{Effect, Event, Lane, Note, Stats, Topic};
 pub use base::inventory::{Hazard, Inventory};
 pub use base::load::{Load, LoadResult, Loader};
 pub use base::looks::Expected;
+pub use base::manifest::{Cut, CutResult, Join, Joined, Manifest};
 pub use base::names::{BadDigest, Digest, Founding, Identity, Incarnation, JobId, PeerId, Process, Site};
 pub use base::outcome::Outcome;
 pub use base::record::{Key, OtherFormat, check_format, is_intact};

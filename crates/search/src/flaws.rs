@@ -63,6 +63,8 @@ pub enum Flaw {
     NoChecksum,
     /// Rule 7: a keeper's vote counts though it has booted since its epoch began.
     VotesAtBoot,
+    /// Rule 8: a file is put together from its pieces, whatever has become of those on the disk.
+    JoinsUnchecked,
     /// Rule 8: a peer vouches for what it has only in memory.
     AcknowledgesUnsynced,
     /// Rule 9: a poll shows what it has read without writing it back.

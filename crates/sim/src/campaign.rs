@@ -116,7 +116,8 @@ pub fn has_rival_plans(seed: u64) -> bool {
     mix(seed ^ 1 << 55).is_multiple_of(10)
 }
 
-/// Every other seed from ten billion on. The seeds before keep the scenes for which tests have chosen them.
+/// Every other seed from ten billion on. From twenty their files have many pieces.
+/// The seeds before keep the scenes for which tests have chosen them.
 pub fn has_large_jobs(seed: u64) -> bool {
     seed >= 10_000_000_000 && seed.is_multiple_of(2)
 }
@@ -138,7 +139,8 @@ pub fn play(seed: u64, transcript: Option<&mut dyn Write>) -> Tally {
             .with_power_cuts(Dice::new(mix(seed ^ 1 << 57)))
             .with_eager_outlook(Dice::new(!mix(!seed)))
             .with_unequal_memory(Dice::new(mix(seed ^ 1 << 62)))
-            .with_large_jobs(has_large_jobs(seed));
+            .with_large_jobs(has_large_jobs(seed))
+            .with_ballast(has_large_jobs(seed) && seed >= 20_000_000_000, Dice::new(mix(seed ^ 1 << 56)));
         let has_large_site = setup.has_large_site();
         let calm_at = setup.calm_at;
         let mut run = Run::new(setup, &mut counter, &mut dice);

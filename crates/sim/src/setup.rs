@@ -179,6 +179,13 @@ impl Setup {
         self
     }
 
+    /// Their files then have many pieces.
+    pub fn with_ballast(mut self, is_on: bool, mut dice: Dice) -> Self {
+        let bytes = if is_on { dice.pick(&[5000, 40_000, 300_000]) } else { 0 };
+        self.subjects = self.subjects.into_iter().map(|subject| subject.with_ballast(bytes)).collect();
+        self
+    }
+
     /// Other instances, whose searches last as long as before. An endless one becomes like the others.
     pub fn with_subjects(mut self, mut draw: impl FnMut() -> Subject) -> Self {
         let nodes = |setup: &Self| setup.subjects.iter().map(|subject| subject.nodes).sum::<u64>() as f64;

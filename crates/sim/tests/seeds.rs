@@ -30,7 +30,8 @@ fn nor_in_a_thousand_changes_of_plan() {
 
 #[test]
 fn nor_with_large_jobs() {
-    let seeds = (10_000_000_000..).filter(|&seed| has_large_jobs(seed)).take(200);
+    let from = |first, count| (first..).filter(|&seed| has_large_jobs(seed)).take(count);
+    let seeds = from(10_000_000_000, 200).chain(from(20_000_000_000, 100));
     let broken = seeds.flat_map(|seed| play(seed, None).promises_broken);
     assert_eq!(broken.map(|broken| broken.to_string()).collect::<Vec<_>>(), [""; 0]);
 }

@@ -24,7 +24,7 @@ use baton::Baton;
 use durable::FolderLock;
 use earlier::OWNER;
 use origin::{Origins, Times};
-use protocol::{Bytes, DISK_FORMAT, Key, ONLY_SPARE_ROOM, check_format};
+use protocol::{Bytes, DISK_FORMAT, Join, Joined, Key, ONLY_SPARE_ROOM, check_format};
 use spare_room::SpareRoom;
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
@@ -270,18 +270,20 @@ impl Store {
     /// `None` if there is no such record.
     pub fn read(&self, key: Key) -> io::Result<Option<Bytes>> {
         match key {
-            Key::Blocks(_) => blocks::list(&self.file(key)),
+            _ if key.is_folder() => blocks::list(&self.file(key)),
+            Key::Manifest(_) => blocks::manifest(&self.file(key)),
+            Key::Span(_, offset, length) => blocks::span(&self.file(key), offset, length),
             _ => Ok(reading::read(&self.file(key))?.map(Bytes::from)),
         }
     }
 
     /// On success the value survives a power cut. On failure the key holds the old value or the new.
     pub fn write(&self, key: Key, value: &[u8]) -> io::Result<()> {
-        if let Key::Block(job, _) = key {
-            durable::create_folder(&self.file(Key::Blocks(job)), 0o700)?;
+        if let Some((folder, _)) = key.in_folder() {
+            durable::create_folder(&self.file(folder), 0o700)?;
         }
         let replace = || {
-            let mut draft = durable::Draft::named(self.path.join(format!("{key}{DRAFT}")), &self.file(key))?;
+            let mut draft = self.draft(key)?;
             draft.write_all(value)?;
             draft.commit_by(|rename| match Subject::of(key) {
                 Some(subject) => self.witnesses.replace(subject, value, rename),
@@ -305,6 +307,21 @@ impl Store {
         }
     }
 
+    fn draft(&self, key: Key) -> io::Result<durable::Draft> {
+        durable::Draft::named(self.path.join(format!("{key}{DRAFT}")), &self.file(key))
+    }
+
+    /// Like a write of the job's file, with one piece in memory at a time.
+    pub fn join(&self, join: &Join) -> io::Result<Joined> {
+        let mut draft = self.draft(Key::File(join.job))?;
+        let joined = join.run(|key| self.read(key).ok()?, &mut draft)?;
+        if joined == Joined::Whole {
+            draft.commit()?;
+            self.baton.count_write();
+        }
+        Ok(joined)
+    }
+
     /// Returns whether it is gone. That is not synced: a deleted record that comes back is only an old disk.
     pub fn delete(&self, key: Key) -> bool {
         // A file goes only when its job is forgotten.
@@ -317,7 +334,7 @@ impl Store {
     }
 
     fn remove(&self, key: Key) -> io::Result<()> {
-        if let Key::Blocks(_) = key {
+        if key.is_folder() {
             return blocks::remove_all(&self.file(key));
         }
         Subject::of(key)

@@ -3,7 +3,7 @@
 
 use super::Store;
 use crate::lock;
-use protocol::{Bytes, Event, Key, WriteId};
+use protocol::{Bytes, Event, Join, Key, WriteId};
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use tokio::sync::mpsc;
@@ -20,6 +20,7 @@ const OVERHEAD_BYTES: usize = 4 << 10;
 
 pub enum Operation {
     Write(WriteId, Bytes),
+    Join(Join),
     Read,
     Delete,
 }
@@ -58,7 +59,7 @@ impl Operation {
     }
 
     fn is_write(&self) -> bool {
-        matches!(self, Self::Write(..))
+        matches!(self, Self::Write(..) | Self::Join(_))
     }
 }
 
@@ -78,6 +79,7 @@ impl Queue {
             let error = "the disk is too far behind".into();
             match operation {
                 Operation::Write(id, _) => return Some(Event::Written(id, Err(error))),
+                Operation::Join(join) => return Some(Event::Joined(join.job, Err(error))),
                 Operation::Read => return Some(Event::Read(key, Err(error))),
                 // Nobody would repeat it, and a job has only a few.
                 Operation::Delete => {}
@@ -115,6 +117,10 @@ impl Queue {
                     self.set_stuck(false);
                     Event::Written(id, outcome.map_err(|error| format!("cannot write to the disk: {error}")))
                 }
+                Operation::Join(join) => Event::Joined(
+                    join.job,
+                    self.store.join(&join).map_err(|error| format!("cannot write to the disk: {error}")),
+                ),
                 Operation::Read => Event::Read(
                     key,
                     self.store.read(key).map_err(|error| format!("cannot read {key}: {error}")),

@@ -2,7 +2,8 @@
 
 use super::units::{Bytes, Mib, RequestId, WorkerId, WriteId};
 use crate::{
-    Death, Expected, JobId, Key, Load, LoadResult, Order, PeerId, Process, Reply, Report, Request, Task,
+    Cut, CutResult, Death, Expected, JobId, Join, Joined, Key, Load, LoadResult, Order, PeerId, Process,
+    Reply, Report, Request, Task,
 };
 use search::Cost;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,9 @@ pub enum Event {
     /// A worker's reports arrive in the order that it made them.
     Report(WorkerId, Report),
     Loaded(LoadResult),
+    Cut(CutResult),
+    /// If the job's file is whole, it is on the disk and synced.
+    Joined(JobId, Result<Joined, String>),
     /// Straight after the boot: how the last few processes ended, oldest first, if they all died of their work.
     Died(Vec<Death>),
     /// A peer lives at this address, but the host takes none of its messages: it is late, or has another release or other keys.
@@ -86,6 +90,10 @@ pub enum Effect {
     Order(WorkerId, Order),
     /// Runs the load off the protocol's thread, and answers with [`Event::Loaded`].
     Load(Load),
+    /// The same, with [`Event::Cut`].
+    Cut(Cut),
+    /// Writes the job's file, in order with all else on that key, and answers with [`Event::Joined`].
+    Join(Join),
     /// Once the idle workers have freed all that they held, it answers with [`Event::Measured`].
     Measure,
     Note(Note),

@@ -16,6 +16,7 @@ pub mod inventory;
 pub mod job_set;
 pub mod load;
 pub mod looks;
+pub mod manifest;
 pub mod message;
 pub mod names;
 pub mod outbox;

@@ -283,9 +283,11 @@ impl Outbox {
         self.emit(Effect::Read(key));
     }
 
-    /// With its error, if the read has failed. A block is sooner computed again than waited for.
+    /// With its error, if the read has failed. A block or a piece is sooner made or fetched again than waited for.
     pub fn on_read(&mut self, key: Key, error: Option<&str>) {
-        let Some(error) = error.filter(|_| !key.is_of_blocks()) else { return self.reads.succeed(key) };
+        let Some(error) = error.filter(|_| !key.is_of_blocks() && !key.is_of_pieces()) else {
+            return self.reads.succeed(key);
+        };
         if self.reads.fail(key, error.into(), self.now() + self.timing.back_off()) {
             self.note(Note::Trouble { job: key.job().map(|job| job.to_string()), message: error.into() });
         }

@@ -43,6 +43,14 @@ pub enum Key {
     Block(JobId, Digest),
     /// All of those. It is never written. A read gives their digests, one after the other, and a deletion deletes them all.
     Blocks(JobId),
+    /// A piece of a large job's file, until that is whole.
+    Piece(JobId, Digest),
+    /// All of those, as with blocks.
+    Pieces(JobId),
+    /// It is never written. A read goes through the job's file, and gives its [`Manifest`](crate::Manifest).
+    Manifest(JobId),
+    /// Nor is this. A read gives the bytes of that file from an offset, and up to a length.
+    Span(JobId, u32, u32),
 }
 
 impl Key {
@@ -58,12 +66,33 @@ impl Key {
             | Self::NextPlan(job)
             | Self::Age(job)
             | Self::Block(job, _)
-            | Self::Blocks(job) => Some(job),
+            | Self::Blocks(job)
+            | Self::Piece(job, _)
+            | Self::Pieces(job)
+            | Self::Manifest(job)
+            | Self::Span(job, ..) => Some(job),
         }
     }
 
     pub fn is_of_blocks(self) -> bool {
         matches!(self, Self::Block(..) | Self::Blocks(_))
+    }
+
+    pub fn is_of_pieces(self) -> bool {
+        matches!(self, Self::Piece(..) | Self::Pieces(_) | Self::Span(..))
+    }
+
+    /// The key that lists and deletes it with its like, and its name in that list.
+    pub fn in_folder(self) -> Option<(Self, Digest)> {
+        match self {
+            Self::Block(job, digest) => Some((Self::Blocks(job), digest)),
+            Self::Piece(job, digest) => Some((Self::Pieces(job), digest)),
+            _ => None,
+        }
+    }
+
+    pub fn is_folder(self) -> bool {
+        matches!(self, Self::Blocks(_) | Self::Pieces(_))
     }
 
     /// The host reads these for [`Peer::boot`](crate::Peer::boot). The others are large, and read on demand.
@@ -93,6 +122,9 @@ impl fmt::Display for Key {
             Self::NextPlan(job) => write!(f, "{job}.next-plan"),
             Self::Blocks(job) => write!(f, "{job}.blocks"),
             Self::Block(job, digest) => write!(f, "{}/{digest}", Self::Blocks(*job)),
+            Self::Pieces(job) => write!(f, "{job}.pieces"),
+            Self::Piece(job, digest) => write!(f, "{}/{digest}", Self::Pieces(*job)),
+            Self::Manifest(job) | Self::Span(job, ..) => Self::File(*job).fmt(f),
         }
     }
 }

@@ -101,6 +101,17 @@ pub const OUTPUT_BATCH_BYTES: usize = 64 << 10;
 pub const LARGE_JOB_MIB: u32 = 512;
 /// Putting a file's chunks together takes this many times their size.
 pub const DOWNLOAD_MEMORY_FACTOR: u32 = 3;
+/// A large job's file is cut into about so many pieces, of a usual size between these. Each costs a sync.
+pub const PIECES_PER_FILE: usize = 64;
+pub const PIECE_BYTES: (usize, usize) = (1 << 10, 512 << 10);
+/// A piece may be so many times shorter or longer than that.
+pub const PIECE_SPREAD: usize = 4;
+/// Of those that are being fetched or written, in bytes and in number. It keeps a link full while a disk syncs.
+pub const PIECES_IN_TRANSIT: (u32, usize) = (4 << 20, 16);
+/// Of one file, that have been read for other peers. A gateway serves about so many at once.
+pub const MOST_PIECES_SERVED: usize = 32;
+/// A new file takes what pieces it can from the last so many on its disk.
+pub const MOST_MANIFESTS: usize = 64;
 /// The bytes of a solution that is only on the disk. They are no solution of any problem.
 pub const STUB: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff stub";
 /// Bytes of old jobs' trees that a peer asks for at once, and how many trees until it has seen how large they are.
@@ -145,6 +156,10 @@ pub const CLAIM_BYTES: usize = 20;
 pub const SAMPLED_CLAIMS: usize = 24;
 /// Small enough that a solution never waits long behind one.
 pub const CHUNK_BYTES: usize = 32 << 10;
+/// The chunks of a large job's file are numbered by piece, with room for the longest.
+pub const CHUNKS_PER_PIECE: u32 = (PIECE_BYTES.1 * PIECE_SPREAD / CHUNK_BYTES) as u32;
+/// Its manifest is fetched as the piece with this number, in one chunk.
+pub const MANIFEST_PIECE: u32 = u32::MAX / CHUNKS_PER_PIECE;
 /// A little over what a slow link holds, so that it stays full while a busy peer is slow to ask. The rest waits at the sender.
 pub const IN_FLIGHT_ABROAD: usize = 14 * CHUNK_BYTES;
 /// A parent serves many children at once.

@@ -118,6 +118,16 @@ impl Peer {
                     job.on_loaded(done.output, out);
                 }
             }
+            Event::Cut(done) => {
+                if let Some(job) = jobs.wake(done.0.job) {
+                    job.on_cut(done);
+                }
+            }
+            Event::Joined(job, joined) => {
+                if let Some(job) = jobs.wake(job) {
+                    job.on_joined(joined, out);
+                }
+            }
             Event::Unheeded(address) => overlay.seeds.on_unheeded(address, out),
             Event::Resolved { name, addresses } => {
                 addresses.iter().for_each(|&address| out.add_seed(address));

@@ -12,8 +12,8 @@
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
-    CHUNK_BYTES, GATEWAYS, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, IN_FLIGHT_DOWN_THE_TREE, LEAST_CHUNK_BYTES,
-    MOST_ACTIVE_DOWNLOADS, MOST_SOURCES,
+    CHUNK_BYTES, CHUNKS_PER_PIECE, GATEWAYS, IN_FLIGHT_ABROAD, IN_FLIGHT_AT_HOME, IN_FLIGHT_DOWN_THE_TREE,
+    LEAST_CHUNK_BYTES, MANIFEST_PIECE, MOST_ACTIVE_DOWNLOADS, MOST_SOURCES,
 };
 use crate::overlay::Overlay;
 use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
@@ -92,6 +92,8 @@ struct Download {
     /// Chunks below this have all been asked for, unless they are in `lost`.
     next: u32,
     lost: Vec<u32>,
+    /// Of a large job's file: the pieces that are being fetched, each with how many chunks it has. They begin as lost.
+    pieces: Option<BTreeMap<u32, u32>>,
 }
 
 /// An empty blob is one empty chunk.
@@ -135,6 +137,21 @@ impl Downloads {
         }
     }
 
+    /// For a large job's file, of which nothing is fetched but what is asked for so.
+    pub fn fetch_pieces(&mut self, job: JobId, blob: BlobId, wanted: impl FnOnce() -> Vec<(u32, u32)>) {
+        let Some(download) = self.active.get_mut(&(job, blob)).or(self.put_aside.get_mut(&(job, blob)))
+        else {
+            return;
+        };
+        let pieces = download.pieces.get_or_insert_default();
+        download.next = u32::MAX;
+        for (number, count) in wanted() {
+            if pieces.insert(number, count).is_none() {
+                download.lost.splice(..0, (0..count).rev().map(|chunk| number * CHUNKS_PER_PIECE + chunk));
+            }
+        }
+    }
+
     pub fn has_source(&self, job: JobId, blob: BlobId) -> bool {
         self.active.get(&(job, blob)).is_some_and(|download| !download.sources.is_empty())
     }
@@ -163,7 +180,7 @@ impl Downloads {
         });
     }
 
-    /// Returns the blob once it is whole and matches its digest.
+    /// Returns the blob once it is whole and matches its digest, or the chunk's piece once that is whole.
     pub fn on_chunk(
         &mut self,
         job: JobId,
@@ -172,8 +189,9 @@ impl Downloads {
         bytes: Vec<u8>,
         out: &mut Outbox,
     ) -> Option<Bytes> {
-        let download = self.active.get_mut(&(job, blob)).filter(|download| index < download.next)?;
-        if bytes.len() <= CHUNK_BYTES {
+        let download = self.active.get_mut(&(job, blob)).filter(|download| download.awaits(index))?;
+        let number = index / CHUNKS_PER_PIECE;
+        if bytes.len() <= CHUNK_BYTES || number == MANIFEST_PIECE {
             download.stalls_at = out.timer(out.timing.retry());
             let asked = download.in_flight.remove(&index);
             if asked.is_some_and(|(source, _)| Some(source) == self.feeder) {
@@ -181,6 +199,14 @@ impl Downloads {
             }
             download.lost.retain(|&lost| lost != index);
             download.chunks.insert(index, bytes);
+        }
+        if let Some(pieces) = &mut download.pieces {
+            let all = number * CHUNKS_PER_PIECE..=number * CHUNKS_PER_PIECE + (pieces[&number] - 1);
+            let is_whole = all.clone().all(|index| download.chunks.contains_key(&index));
+            is_whole.then(|| pieces.remove(&number))?;
+            return Some(
+                Vec::from_iter(download.chunks.extract_if(all, |_, _| true).map(|it| it.1)).concat().into(),
+            );
         }
         let ends_early = is_planted(Flaw::BlocksEndEarly)
             && download.purpose.need == Need::Task
@@ -322,6 +348,12 @@ impl Download {
         // The site that offered it first is likely to have the rest of a batch to send.
         let third_site = self.sources.iter().copied().find(|source| source.site != first.site);
         may_cross.then_some(third_site.unwrap_or(first))
+    }
+
+    fn awaits(&self, index: u32) -> bool {
+        let count =
+            |pieces: &BTreeMap<u32, u32>| pieces.get(&(index / CHUNKS_PER_PIECE)).map_or(0, |&count| count);
+        self.pieces.as_ref().map_or(index < self.next, |pieces| index % CHUNKS_PER_PIECE < count(pieces))
     }
 
     fn next_chunk(&mut self, blob: BlobId) -> Option<u32> {

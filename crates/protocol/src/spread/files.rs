@@ -5,7 +5,7 @@ use super::drafts::is_used_here;
 use crate::base::holder::Holder;
 use crate::base::message::Body;
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{MOST_CHUNKS_OWED, SMALL_DRAFT_BYTES};
+use crate::base::tuning::{CHUNKS_PER_PIECE, MOST_CHUNKS_OWED, SMALL_DRAFT_BYTES};
 use crate::overlay::Overlay;
 use crate::truth::blocks::Blocks;
 use crate::truth::{Held, Job, Jobs};
@@ -32,13 +32,20 @@ struct Owed {
 
 impl Files {
     pub fn on_file_offer(&mut self, from: PeerId, job: &Job, out: &Outbox) {
-        if wants_file(job) {
+        if job.wants_file() {
             self.downloads.offer(job.id, job.spec.file, from, out);
+            self.fetch_pieces(job);
+        }
+    }
+
+    fn fetch_pieces(&mut self, job: &Job) {
+        if job.fit.is_large() {
+            self.downloads.fetch_pieces(job.id, job.spec.file, || job.wanted_pieces());
         }
     }
 
     pub fn on_whole_file(job: &mut Job, bytes: Bytes) {
-        if wants_file(job) && BlobId::of(&bytes) == job.spec.file {
+        if job.wants_file() && BlobId::of(&bytes) == job.spec.file {
             job.file.receive(bytes);
         }
     }
@@ -69,7 +76,8 @@ impl Files {
         }
         let (owed, mut is_on_disk) = (Owed { to, blob, index, asked: out.now() }, false);
         if let Some(job) = jobs.wake(id) {
-            if blob == job.spec.file {
+            if is_in_pieces(blob, job) {
+            } else if blob == job.spec.file {
                 job.file.need_bytes(out);
             } else if job.is_running() {
                 job.plans.need_bytes(out);
@@ -86,7 +94,7 @@ impl Files {
         is_on_disk
     }
 
-    /// Returns whether that made the blob whole.
+    /// Returns whether that made the blob whole, or a piece of it.
     pub fn on_chunk(
         &mut self,
         (id, blob): (JobId, BlobId),
@@ -107,7 +115,10 @@ impl Files {
             jobs.blocks.keep(id, blob, Block::new(whole.to_vec()), out);
         }
         let Some(job) = jobs.wake(id) else { return true };
-        if blob == job.spec.file {
+        if is_in_pieces(blob, job) {
+            job.on_piece(index / CHUNKS_PER_PIECE, whole);
+            return true;
+        } else if blob == job.spec.file {
             job.file.receive(whole.clone());
         } else if blob.length > SMALL_DRAFT_BYTES && !is_block {
             job.hints.took_plan = out.now();
@@ -140,6 +151,7 @@ impl Files {
         let solved_in = job.hints.presolver(out).map(|holder| holder.site);
         let purpose = Purpose { need, is_idle_plan: false, is_spare_file: !is_awaited, solved_in };
         self.downloads.rank(job.id, job.spec.file, purpose, out);
+        self.fetch_pieces(job);
         let need = match job.plans.awaits_search() {
             true => Need::Work,
             false if is_used_here(job, out) => Need::OwnDraft,
@@ -202,17 +214,22 @@ impl Files {
     }
 }
 
-fn wants_file(job: &Job) -> bool {
-    job.fit.can_fetch(job.spec.file) && !job.file.is_held() && !job.verdict().mark().is_forgotten()
-}
-
 fn is_stored(blob: BlobId, job: &Job) -> bool {
     let plan = job.plans.held().or(job.kept.offer().map(|offer| offer.plan));
     (blob == job.spec.file && job.file.is_held()) || plan.is_some_and(|plan| plan.id == blob)
 }
 
-/// Returns whether the job has the blob in memory.
-fn serve(Owed { to, blob, index, .. }: Owed, job: &Job, out: &mut Outbox) -> bool {
+fn is_in_pieces(blob: BlobId, job: &Job) -> bool {
+    blob == job.spec.file && job.fit.is_large()
+}
+
+/// Returns whether the job has that much of the blob in memory.
+fn serve(Owed { to, blob, index, .. }: Owed, job: &mut Job, out: &mut Outbox) -> bool {
+    if is_in_pieces(blob, job) {
+        let Some(bytes) = job.chunk_of_file(index, out) else { return false };
+        out.send(to, Body::Chunk { job: job.id, blob, index, bytes: bytes.into() });
+        return true;
+    }
     let file = job.file.bytes().filter(|_| blob == job.spec.file);
     let bytes = file.or(job.plans.bytes_of(blob)).or(job.kept.plan(blob));
     bytes.inspect(|bytes| Downloads::serve(to, job.id, blob, index, bytes, out)).is_some()

@@ -3,7 +3,7 @@
 use crate::base::load::{Input, Load};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::Verdict;
-use crate::{BlobId, Bytes, Effect, JobId, JobOptions, Key, Reply, RequestId, Time};
+use crate::{Bytes, Effect, JobId, JobOptions, Key, Needs, Reply, RequestId, Time};
 use search::Instance;
 use std::sync::Arc;
 
@@ -26,6 +26,9 @@ pub struct File {
     bytes: Option<Bytes>,
     instance: Option<Arc<dyn Instance>>,
     on_disk: OnDisk,
+    /// The job is large, so the host checks the disk's copy without bringing it into memory.
+    is_large: bool,
+    is_check_due: bool,
     /// The disk has something else in its place. Files are written whole, so it once had the file.
     is_torn: bool,
     loading: bool,
@@ -44,14 +47,18 @@ pub struct File {
 }
 
 impl File {
+    pub(super) fn new(needs: Needs) -> Self {
+        Self { is_large: needs.is_large(), ..Self::default() }
+    }
+
     /// Of a job whose record is on the disk.
-    pub(super) fn unchecked() -> Self {
-        Self { on_disk: OnDisk::Perhaps, looked_for: true, ..Self::default() }
+    pub(super) fn unchecked(needs: Needs) -> Self {
+        Self { on_disk: OnDisk::Perhaps, looked_for: true, ..Self::new(needs) }
     }
 
     /// One that this boot has written, or read back intact.
-    pub(super) fn checked() -> Self {
-        Self { on_disk: OnDisk::Yes, ..Self::unchecked() }
+    pub(super) fn checked(needs: Needs) -> Self {
+        Self { on_disk: OnDisk::Yes, ..Self::unchecked(needs) }
     }
 
     /// Whether it is on the disk, as far as is known, and nowhere else.
@@ -107,7 +114,8 @@ impl File {
             OnDisk::Yes => OnDisk::Checking,
             _ => return,
         };
-        out.read(Key::File(job));
+        let is_needed = self.bytes.is_none() && out.now() < self.bytes_needed_until;
+        out.read(if self.is_large && !is_needed { Key::Manifest(job) } else { Key::File(job) });
     }
 
     /// The same, and it does not count meanwhile.
@@ -138,12 +146,12 @@ impl File {
     }
 
     /// Returns whether the disk should have had it, and has not.
-    pub(super) fn on_read(&mut self, id: BlobId, bytes: Option<Bytes>) -> bool {
-        self.is_torn = bytes.as_ref().is_some_and(|bytes| BlobId::of(bytes) != id);
+    pub(super) fn on_read(&mut self, is_intact: Option<bool>, bytes: Option<Bytes>) -> bool {
+        self.is_torn = is_intact == Some(false);
         let intact = bytes.filter(|_| !self.is_torn);
         let was_in_doubt = self.is_being_read() || self.on_disk == OnDisk::Unreadable;
         if was_in_doubt {
-            self.on_disk = if intact.is_some() { OnDisk::Yes } else { OnDisk::No };
+            self.on_disk = if is_intact == Some(true) { OnDisk::Yes } else { OnDisk::No };
         }
         self.bytes = self.bytes.take().or(intact);
         was_in_doubt && self.on_disk == OnDisk::No
@@ -216,7 +224,9 @@ impl File {
 
     /// Before this peer vouches for a file that it has not read since the boot.
     pub fn verify_on_disk(&mut self, out: &Outbox) {
-        if self.on_disk == OnDisk::Perhaps {
+        if self.on_disk == OnDisk::Perhaps && self.is_large {
+            self.is_check_due = true;
+        } else if self.on_disk == OnDisk::Perhaps {
             self.need_bytes(out);
         }
     }
@@ -237,7 +247,8 @@ impl File {
     }
 
     pub(super) fn forget(&mut self) {
-        *self = Self { requests: std::mem::take(&mut self.requests), looked_for: true, ..Self::default() };
+        let requests = std::mem::take(&mut self.requests);
+        *self = Self { requests, looked_for: true, is_large: self.is_large, ..Self::default() };
     }
 
     /// Returns whether anything is still in memory or on its way.
@@ -249,7 +260,9 @@ impl File {
         out: &mut Outbox,
     ) -> bool {
         let needed = out.now() < self.bytes_needed_until;
+        let is_check_due = std::mem::take(&mut self.is_check_due);
         match (&self.bytes, self.on_disk) {
+            (_, OnDisk::Perhaps) if is_check_due => self.check(job, out),
             (None, OnDisk::Perhaps | OnDisk::Yes) | (Some(_), OnDisk::Perhaps) if needed => {
                 self.check(job, out)
             }

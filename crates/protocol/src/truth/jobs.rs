@@ -5,6 +5,7 @@ use super::cache::{Cache, Held};
 use super::graves::Graves;
 use super::hints::Hints;
 use super::lineage::{Inheritances, Sequel};
+use super::manifests::Manifests;
 use super::{Admission, Fit, Job, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
@@ -29,6 +30,7 @@ pub struct Jobs {
     large_files: BTreeMap<(u32, JobId), BlobId>,
     pub inheritances: Inheritances,
     pub cache: Cache,
+    manifests: Manifests,
     /// A task may overtake its job's summary, so these are not with the job.
     pub blocks: Blocks,
     /// This peer's own, until they are taken.
@@ -241,6 +243,9 @@ impl Jobs {
             self.touched.extend(successor);
             let Some(job) = self.all.get_mut(&id) else { continue };
             job.tree.is_crowded = self.cache.is_full(Held::Trees, out);
+            if job.fit.is_large() {
+                self.manifests.lend(job);
+            }
             // A forgotten job may be waiting for its successor's disk.
             let is_waiting = turn(job, out)
                 || job.bequest.is_some()
@@ -248,6 +253,9 @@ impl Jobs {
             let is_waiting = self.cache.tend(job, out) || is_waiting;
             if is_waiting {
                 self.awake.insert(id);
+            }
+            if job.fit.is_large() {
+                self.manifests.note(job);
             }
             note_file(&mut self.large_files, job);
             self.has_lost |= std::mem::take(&mut job.has_lost);
@@ -276,7 +284,9 @@ impl Jobs {
 
     /// Of an upload that broke off. It leaves no tombstone, so a retry makes the job anew.
     pub fn drop_abandoned(&mut self, id: JobId, out: &mut Outbox) {
-        self.all.remove(&id);
+        if self.all.remove(&id).is_some_and(|job| job.fit.is_large()) {
+            out.emit(Effect::Delete(Key::Pieces(id)));
+        }
         self.running.remove(&id);
         self.cache.remove(id);
         Self::BESIDE_THE_FILE.into_iter().for_each(|key| out.emit(Effect::Delete(key(id))));

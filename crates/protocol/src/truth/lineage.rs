@@ -65,7 +65,13 @@ impl Inheritances {
         if job.is_running() {
             return gave;
         }
-        if !successor.file.is_held() && job.file.is_held() {
+        let lacks_file = !successor.file.is_held() && job.file.is_held();
+        if lacks_file && job.fit.is_large() && job.file.bytes().is_none() {
+            // It is then copied on the disk.
+            let manifest = job.manifest(out).filter(|_| successor.pieces.manifest.is_none());
+            gave |= manifest.is_some();
+            successor.pieces.manifest = successor.pieces.manifest.take().or(manifest);
+        } else if lacks_file {
             job.file.need_bytes(out);
             job.file.bytes().into_iter().for_each(|bytes| successor.file.receive(bytes.clone()));
             gave |= successor.file.is_held();

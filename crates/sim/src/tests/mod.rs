@@ -19,6 +19,7 @@ mod handovers;
 mod health;
 mod heirs;
 mod keepers;
+mod large_files;
 mod large_trees;
 mod late;
 mod leaves;

@@ -218,6 +218,12 @@ impl Subject {
         Self { instance, kind: Kind::Plain, ..self }
     }
 
+    /// Its file ends in bytes that do not repeat. They are the same for all subjects, as a variant's mostly are.
+    pub fn with_ballast(self, bytes: usize) -> Self {
+        let ballast = (0..).flat_map(|word| search::mix(word).to_le_bytes()).take(bytes);
+        Self { file: self.file.iter().copied().chain(ballast).collect(), ..self }
+    }
+
     /// Each takes as long as a node.
     pub fn presolve_steps(&self) -> u64 {
         if let Pacing::Delayed { steps, .. } = self.presolve { steps.into() } else { self.tiles() }

@@ -1,7 +1,9 @@
 //! One machine's disk: what is synced, what is on its way, and the ways in which both are lost.
 
 use crate::dice::Dice;
-use protocol::{BlobId, Bytes, Digest, Event, Expected, Key, Time, WriteId, is_intact};
+use protocol::{
+    BlobId, Bytes, Digest, Event, Expected, Join, Joined, Key, Manifest, Time, WriteId, is_intact,
+};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -9,11 +11,17 @@ use std::time::Duration;
 const UNDO_DEPTH: usize = 64;
 
 const FAILURE: &str = "input/output error";
+const FULL: &str = "no space left on device";
 
 pub(crate) enum Operation {
     Write(WriteId, Bytes),
+    Join(Join),
     Read,
     Delete,
+}
+
+pub(super) fn is_synced(event: &Event) -> bool {
+    matches!(event, Event::Written(_, Ok(())) | Event::Joined(_, Ok(Joined::Whole)))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,7 +111,7 @@ impl Disk {
     /// Whether the key's next operation, which is due, must wait for the disk to be mended.
     pub fn holds_back(&mut self, key: Key) -> bool {
         let next = self.pending.get(&key).and_then(VecDeque::front);
-        let hangs = self.is_hung && matches!(next, Some((_, Operation::Write(..))));
+        let hangs = self.is_hung && matches!(next, Some((_, Operation::Write(..) | Operation::Join(_))));
         self.held.extend(hangs.then_some(key));
         hangs
     }
@@ -113,32 +121,38 @@ impl Disk {
         let queue = self.pending.get_mut(&key)?;
         let (event, lands) = match queue.front()?.1 {
             Operation::Write(id, _) => (Event::Written(id, Err(FAILURE.into())), dice.percent(50)),
+            Operation::Join(Join { job, .. }) => (Event::Joined(job, Err(FAILURE.into())), dice.percent(50)),
             Operation::Read => (Event::Read(key, Err(FAILURE.into())), false),
             Operation::Delete => return None,
         };
         if !lands {
             queue.pop_front();
         }
-        Some((event, lands && matches!(self.complete(key, now), Some(Event::Written(_, Ok(()))))))
+        Some((event, lands && self.complete(key, now).is_some_and(|event| is_synced(&event))))
     }
 
     pub fn complete(&mut self, key: Key, now: Time) -> Option<Event> {
         match self.pending.get_mut(&key)?.pop_front()?.1 {
-            Operation::Write(id, bytes)
-                if now < self.full_until || self.room.is_some_and(|room| bytes.len() > room) =>
-            {
-                Some(Event::Written(id, Err("no space left on device".into())))
+            Operation::Write(id, bytes) if self.lacks_room(&bytes, now) => {
+                Some(Event::Written(id, Err(FULL.into())))
+            }
+            Operation::Join(join) => {
+                let mut file = Vec::new();
+                let joined =
+                    join.run(|key| self.read(key).filter(|_| now >= self.unreadable_until), &mut file);
+                let joined = joined.ok().filter(|_| !self.lacks_room(&file, now)).ok_or(FULL.into());
+                if joined == Ok(Joined::Whole) {
+                    self.replace(key, Some(file.into()));
+                }
+                Some(Event::Joined(join.job, joined))
             }
             Operation::Write(id, bytes) => {
                 self.replace(key, Some(bytes));
                 Some(Event::Written(id, Ok(())))
             }
             Operation::Read if now < self.unreadable_until => Some(Event::Read(key, Err(FAILURE.into()))),
-            Operation::Read if matches!(key, Key::Blocks(_)) => {
-                Some(Event::Read(key, Ok(Some(self.blocks(key).flat_map(|(_, digest)| digest.0).collect()))))
-            }
-            Operation::Read => Some(Event::Read(key, Ok(self.get(key).cloned()))),
-            Operation::Delete if matches!(key, Key::Blocks(_)) => {
+            Operation::Read => Some(Event::Read(key, Ok(self.read(key)))),
+            Operation::Delete if key.is_folder() => {
                 Vec::from_iter(self.blocks(key)).into_iter().for_each(|(block, _)| self.replace(block, None));
                 None
             }
@@ -149,18 +163,30 @@ impl Disk {
         }
     }
 
+    fn lacks_room(&self, bytes: &[u8], now: Time) -> bool {
+        now < self.full_until || self.room.is_some_and(|room| bytes.len() > room)
+    }
+
+    fn read(&self, key: Key) -> Option<Bytes> {
+        match key {
+            _ if key.is_folder() => Some(self.blocks(key).flat_map(|(_, digest)| digest.0).collect()),
+            Key::Manifest(job) => Some(Manifest::of_bytes(self.get(Key::File(job))?).encode()),
+            Key::Span(job, offset, length) => {
+                Some(self.get(Key::File(job))?.get(offset as usize..)?.get(..length as usize)?.into())
+            }
+            _ => self.get(key).cloned(),
+        }
+    }
+
     fn blocks(&self, all: Key) -> impl Iterator<Item = (Key, Digest)> {
-        self.synced.keys().filter_map(move |&key| match key {
-            Key::Block(job, digest) if Key::Blocks(job) == all => Some((key, digest)),
-            _ => None,
-        })
+        self.synced.keys().filter_map(move |&key| Some((key, key.in_folder().filter(|it| it.0 == all)?.1)))
     }
 
     /// The power goes. A write that had begun may or may not have reached the disk. Returns those that did.
     pub fn cut_power(&mut self, now: Time, dice: &mut Dice) -> Vec<Key> {
         let mut landed: Vec<Key> = self.pending.keys().copied().collect();
         landed.retain(|&key| {
-            dice.percent(30) && matches!(self.complete(key, now), Some(Event::Written(_, Ok(()))))
+            dice.percent(30) && self.complete(key, now).is_some_and(|event| is_synced(&event))
         });
         self.pending.clear();
         self.held.clear();

@@ -1,6 +1,6 @@
 //! The host's side of the protocol's contract: events in, effects out. The real one is the `peer` crate.
 
-use super::disk::Operation;
+use super::disk::{Operation, is_synced};
 use super::thread::Thread;
 use super::{Clock, Damage, Happening, Input, Process, Sighting, World};
 use protocol::{
@@ -183,7 +183,7 @@ impl World {
         let Some(event) = disk.complete(key, now) else {
             return self.sightings.extend(had_it.then_some((machine, Sighting::Deleted(key))));
         };
-        if matches!(event, Event::Written(_, Ok(()))) {
+        if is_synced(&event) {
             self.sightings.push((machine, Sighting::Synced(key)));
         }
         self.tell(machine, event);
@@ -243,6 +243,12 @@ impl World {
                         (self.parse_time + self.dice.up_to(REACTION * 4)) * self.machines[machine].slowdown;
                     self.schedule(machine, delay, Input::Load(load));
                 }
+                Effect::Cut(cut) => {
+                    self.machines[machine].cuts += 1;
+                    let delay = self.dice.up_to(REACTION) * self.machines[machine].slowdown;
+                    self.schedule(machine, delay, Input::Event(Event::Cut(cut.run())));
+                }
+                Effect::Join(join) => self.use_disk(machine, Key::File(join.job), Operation::Join(join)),
                 Effect::Note(note) => self.sightings.push((machine, Sighting::Noted(note))),
             }
         }
@@ -294,7 +300,7 @@ impl World {
         let done = machine.disk.begin(key, operation, now, latency);
         self.agenda.at(done, Happening::DiskDone { machine: index, life: machine.life, key });
         if machine.disk.operations_pending(key) > MOST_DISK_OPERATIONS {
-            self.complain(index, format!("its queue of disk operations has no bound: {key}"));
+            self.complain(index, format!("its queue of disk operations has no bound: {key:?}"));
         }
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct Machine {
     pub ballast: Mib,
     /// How many files it has parsed.
     pub parses: usize,
+    /// How often it has had a large job's file in memory, as far as it has had that cut.
+    pub cuts: usize,
     pub disk: Disk,
     pub process: Option<Process>,
     /// Everything that the machine does takes this many times as long.
@@ -211,6 +213,7 @@ impl World {
             memory: AMPLE_MEMORY,
             ballast: 0,
             parses: 0,
+            cuts: 0,
             disk,
             process: None,
             slowdown: 1,

@@ -94,10 +94,10 @@ impl Pool {
     fn has_use_for(&self, job: &Job, may_search: bool) -> bool {
         let is_chosen =
             job.fit.admission != Admission::Unwanted || !job.is_ready() || self.next.contains(&job.id);
+        // After a boot the disk may hold a search. A large file is not parsed on that chance.
+        let awaits_search = job.plans.awaits_search() && !(job.fit.is_large() && job.has_unread_progress());
         job.search().is_some()
-            || (job.fit.suits_peers_like_this()
-                && job.plans.awaits_search()
-                && (may_search || self.holds(job.id)))
+            || (job.fit.suits_peers_like_this() && awaits_search && (may_search || self.holds(job.id)))
             || (job.fit.suits_this_peer() && is_chosen && self.queue.len_of(job.id) > 0)
             || (job.fit.suits_this_peer() && self.standby == Some(job.id))
             || self.workers.any(|slot| slot.job == job.id && slot.task.errand().is_none())

@@ -5,6 +5,7 @@
 
 mod holding;
 mod input;
+mod pieces;
 mod progress;
 mod storage;
 mod verdict;
@@ -19,6 +20,7 @@ use super::held_verdict::HeldVerdict;
 use super::hints::Hints;
 use super::kept::Kept;
 use super::output_store::OutputStore;
+use super::pieces::Pieces;
 use super::plans::Plans;
 use super::tree::{Need, Stored, Tree};
 use super::upload::Elsewhere;
@@ -38,6 +40,7 @@ pub struct Job {
     pub id: JobId,
     pub spec: Spec,
     pub file: File,
+    pub(super) pieces: Pieces,
     pub fit: Fit,
     pub plans: Plans,
     pub output_store: OutputStore,
@@ -89,7 +92,8 @@ impl Job {
     fn blank(spec: Spec, me: Capacity, now: Time) -> Self {
         Self {
             id: spec.id(),
-            file: File::default(),
+            file: File::new(spec.options.needs),
+            pieces: Pieces::default(),
             fit: Fit::new(spec.options.needs, me),
             plans: Plans::default(),
             output_store: OutputStore::default(),
@@ -291,6 +295,7 @@ impl Job {
         } else if self.is_abridged() && !self.has_stored_record() {
             self.tree.need(Need::Now);
         }
+        let loading = (self.fit.is_large() && self.advance_pieces(out)) || loading;
         let keeping = !self.is_running() && self.kept.advance(out);
         debug_assert!(self.is_running() || self.search().is_none(), "an ended job stays ended (rule 7)");
         self.is_running() || loading || saving || storing || keeping || checking || self.awaits_upload()

@@ -15,7 +15,7 @@ use crate::truth::kept::Kept;
 use crate::truth::output_store::OutputStore;
 use crate::truth::tree::Stored;
 use crate::truth::{JobRecord, SavePoint, Upload};
-use crate::{Bytes, Effect, Key, Note, Time};
+use crate::{BlobId, Bytes, Cut, Effect, Key, Note, Time};
 use search::flaws::{Flaw, is_planted};
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +52,8 @@ impl Job {
         let (disk, upload, JobRecord { spec, verdict, settled, priority, unread, bequest, .. }) =
             (Disk::with_record(&record), record.upload(), record);
         let verdict = HeldVerdict::new(verdict, unread.is_some());
-        let mut job = Self { file: File::unchecked(), verdict, disk, ..Self::blank(spec, me, now) };
+        let mut job =
+            Self { file: File::unchecked(spec.options.needs), verdict, disk, ..Self::blank(spec, me, now) };
         (job.priority_change, job.upload) = (priority, upload);
         job.bequest = bequest.map(|(left, is_unread)| Box::new(HeldVerdict::new(left, is_unread)));
         if settled {
@@ -70,6 +71,7 @@ impl Job {
     pub(in crate::truth) fn can_be_buried(&self) -> bool {
         self.is_settled()
             && self.bequest.is_none()
+            && self.pieces.served.is_empty()
             && self.has_stored_record()
             && (self.verdict.mark().is_forgotten() || self.file.is_at_rest())
     }
@@ -146,7 +148,7 @@ impl Job {
         if mark.is_forgotten() {
             job.file.forget();
         } else if remains.is_file_checked {
-            job.file = File::checked();
+            job.file = File::checked(job.spec.options.needs);
         }
         if remains.was_polled {
             job.acknowledged.raise_by_poll(mark);
@@ -155,6 +157,7 @@ impl Job {
         if remains.is_swept {
             job.kept.release();
             job.disk.take_as_swept(mark);
+            job.pieces.are_swept = remains.is_file_checked || mark.is_forgotten();
         }
         job
     }
@@ -266,14 +269,19 @@ impl Job {
     pub fn on_read(&mut self, key: Key, read: Result<Option<Bytes>, String>, out: &mut Outbox) {
         if key.is_of_blocks() {
             self.output_store.on_read(key, read.ok().flatten());
-        } else if let Key::File(_) = key {
-            let is_lost = match read {
-                Ok(bytes) => self.file.on_read(self.spec.file, bytes),
-                Err(_) => self.file.on_unreadable(),
-            };
-            if is_lost {
-                self.disk.on_file_lost();
-                self.has_lost = true;
+        } else if key.is_of_pieces() {
+            self.on_pieces_read(key, read.ok().flatten(), out);
+        } else if let Key::File(job) | Key::Manifest(job) = key {
+            match read {
+                Ok(manifest) if key == Key::Manifest(job) => self.on_manifest_read(manifest),
+                Ok(Some(bytes)) if self.fit.is_large() => {
+                    out.emit(Effect::Cut(Cut { job, bytes, is_from_disk: true }))
+                }
+                Ok(bytes) => {
+                    self.on_file_read(bytes.as_ref().map(|it| BlobId::of(it) == self.spec.file), bytes)
+                }
+                Err(_) if self.file.on_unreadable() => self.on_file_lost(),
+                Err(_) => {}
             }
         } else if let Key::Job(_) = key {
             match read {
@@ -296,6 +304,18 @@ impl Job {
         } else {
             self.disk.progress.on_unreadable();
         }
+    }
+
+    /// With whether it is intact, if the disk has anything in its place.
+    pub(super) fn on_file_read(&mut self, is_intact: Option<bool>, bytes: Option<Bytes>) {
+        if self.file.on_read(is_intact, bytes) {
+            self.on_file_lost();
+        }
+    }
+
+    fn on_file_lost(&mut self) {
+        self.disk.on_file_lost();
+        self.has_lost = true;
     }
 
     fn on_found(&mut self, found: Found, out: &Outbox) {
@@ -323,6 +343,8 @@ impl Job {
     pub fn on_written(&mut self, key: Key, synced: bool, out: &mut Outbox) {
         if key.is_of_blocks() {
             return self.output_store.on_written();
+        } else if let Key::Piece(_, piece) = key {
+            return self.pieces.gathering.iter_mut().for_each(|it| it.on_written(piece, synced, out));
         }
         self.disk.on_written(key, synced, out);
         if synced && matches!(key, Key::File(_)) {

@@ -1,0 +1,135 @@
+//! A large job's file on its way to this disk.
+//!
+//! Each piece is stored as it comes, so a transfer outlasts a restart of either end. One that is in another job's file here
+//! is not fetched. The host checks them all as it joins them, so none of this needs to be right.
+
+use crate::base::manifest::{Join, Manifest};
+use crate::base::outbox::Outbox;
+use crate::base::tuning::PIECES_IN_TRANSIT;
+use crate::{BlobId, Bytes, Digest, Effect, JobId, Key, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub struct Gathering {
+    job: JobId,
+    manifest: Arc<Manifest>,
+    stage: Stage,
+    /// Where each is on this disk.
+    found: BTreeMap<Digest, Key>,
+    /// All pieces before this one are among those.
+    done: usize,
+    /// Each with whether it is being written.
+    unwritten: BTreeMap<Digest, (Bytes, bool)>,
+    /// The other jobs whose files have been looked through.
+    lenders: BTreeSet<JobId>,
+    not_before: Time,
+    has_failed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// An earlier boot may have left some.
+    Listing,
+    Fetching,
+    Joining,
+}
+
+impl Gathering {
+    pub(super) fn new(job: JobId, manifest: Arc<Manifest>, out: &mut Outbox) -> Self {
+        out.read(Key::Pieces(job));
+        let (found, done, unwritten, lenders, not_before, has_failed) = Default::default();
+        Self { job, manifest, stage: Stage::Listing, found, done, unwritten, lenders, not_before, has_failed }
+    }
+
+    pub(super) fn borrow_from(&mut self, lender: JobId, theirs: &Manifest) {
+        if lender != self.job && self.lenders.insert(lender) {
+            let own = BTreeSet::from_iter(self.manifest.pieces.iter().map(|(_, piece)| piece));
+            for &(offset, piece) in theirs.pieces.iter().filter(|(_, piece)| own.contains(piece)) {
+                self.found.entry(piece.digest).or_insert(Key::Span(lender, offset, piece.length));
+            }
+        }
+    }
+
+    /// The next few to fetch, by their numbers.
+    pub fn wanted(&self) -> Vec<(u32, BlobId)> {
+        let (mut wanted, (most_bytes, most)) = (Vec::<(u32, BlobId)>::new(), PIECES_IN_TRANSIT);
+        let mut bytes: u32 = self.unwritten.values().map(|(piece, _)| piece.len() as u32).sum();
+        for (number, &(_, piece)) in (0..).zip(&self.manifest.pieces).skip(self.done) {
+            if self.stage != Stage::Fetching
+                || bytes >= most_bytes
+                || wanted.len() + self.unwritten.len() >= most
+            {
+                break;
+            } else if self.lacks(piece) && wanted.iter().all(|&(_, other)| other != piece) {
+                bytes += piece.length;
+                wanted.push((number, piece));
+            }
+        }
+        wanted
+    }
+
+    fn lacks(&self, piece: BlobId) -> bool {
+        !self.found.contains_key(&piece.digest) && !self.unwritten.contains_key(&piece.digest)
+    }
+
+    pub(super) fn on_piece(&mut self, number: u32, bytes: Bytes) {
+        if let Some(&(_, piece)) = self.manifest.pieces.get(number as usize)
+            && self.lacks(piece)
+            && BlobId::of(&bytes) == piece
+        {
+            self.unwritten.insert(piece.digest, (bytes, false));
+        }
+    }
+
+    pub(super) fn on_listed(&mut self, digests: &[u8]) {
+        if self.stage == Stage::Listing {
+            self.stage = Stage::Fetching;
+            self.found.extend(
+                digests.as_chunks().0.iter().map(|&it| (Digest(it), Key::Piece(self.job, Digest(it)))),
+            );
+        }
+    }
+
+    pub(super) fn on_written(&mut self, piece: Digest, synced: bool, out: &Outbox) {
+        if synced {
+            self.unwritten.remove(&piece);
+            self.found.insert(piece, Key::Piece(self.job, piece));
+        } else {
+            self.unwritten.entry(piece).and_modify(|(_, is_being_written)| *is_being_written = false);
+            self.not_before = out.now() + out.timing.back_off();
+        }
+    }
+
+    /// The file was not made. Returns whether that is the first time.
+    pub(super) fn on_failure(&mut self, damaged: &[Key], out: &Outbox) -> bool {
+        let damaged = BTreeSet::from_iter(damaged);
+        self.found.retain(|_, place| !damaged.contains(place));
+        (self.stage, self.done, self.not_before) = (Stage::Fetching, 0, out.now() + out.timing.back_off());
+        !std::mem::replace(&mut self.has_failed, true)
+    }
+
+    /// Whether the host has nothing of it to answer.
+    pub(super) fn is_idle(&self) -> bool {
+        self.stage == Stage::Fetching
+            && self.unwritten.values().all(|(_, is_being_written)| !is_being_written)
+    }
+
+    pub(super) fn advance(&mut self, may_join: bool, out: &mut Outbox) {
+        if self.stage != Stage::Fetching || !out.is_due(self.not_before) {
+            return;
+        }
+        for (&piece, (bytes, is_being_written)) in &mut self.unwritten {
+            if !std::mem::replace(is_being_written, true) {
+                out.write(Key::Piece(self.job, piece), bytes.clone());
+            }
+        }
+        let Manifest { file, pieces } = &*self.manifest;
+        self.done +=
+            pieces[self.done..].iter().take_while(|(_, it)| self.found.contains_key(&it.digest)).count();
+        if self.done == pieces.len() && self.unwritten.is_empty() && may_join {
+            self.stage = Stage::Joining;
+            let pieces = pieces.iter().map(|(_, piece)| (self.found[&piece.digest], piece.digest)).collect();
+            out.emit(Effect::Join(Join { job: self.job, file: *file, pieces }));
+        }
+    }
+}
