@@ -23,6 +23,7 @@ import attacks
 import instances
 import on_fleets
 import plans
+import rules
 from harness import Bench
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -144,7 +145,7 @@ class Check:
             peers = fleet.get("sites", 3) * fleet.get("peers_per_site", 3)
             play = self.play_after_control if is_real else self.play
             yield Task(path.stem, peers, is_real, partial(play, scenario, self.seeds.randrange(1 << 31)), is_real)
-        fleets = on_fleets.STORIES + plans.STORIES
+        fleets = on_fleets.STORIES + plans.STORIES + rules.STORIES
         for name, *stories in [("command-line", alone.STORIES, fleets), ("attacks", [], attacks.STORIES)]:
             yield Task(name, COMMAND_LINE_PEERS, True, partial(self.tell_stories, name, *stories))
         yield Task("sim", 0, True, partial(self.simulate, self.seeds.randrange(1 << 31)))

@@ -103,12 +103,14 @@ class Bench:
         self.expect(wanted(outcome.answer), what, outcome)
         return outcome.answer
 
-    def fleet(self, keys, sites, peers_a_site):
+    def fleet(self, keys, sites, peers_a_site, **variables):
         self.expect_code([0], "init", "init", keys, "--sites", sites)
         self.expect(
             (self.folder / keys / "fleet.toml").stat().st_mode & 0o777 == 0o600, "secrets are private"
         )
         peers = [Peer(self, keys, site) for _ in range(peers_a_site) for site in sites.split(",")]
+        for peer in peers:
+            peer.variables |= variables
         return [peer.start(peers[:1]) for peer in peers]
 
     def close(self):
@@ -123,7 +125,7 @@ class Peer:
         port = next(bench.ports)
         self.listen, self.api = f"{bench.host}:{port}", f"{bench.host}:{port + 1}"
         self.data = data or bench.folder / f"data-{port}"
-        self.machine, self.flags = "fleet", []
+        self.machine, self.flags, self.variables = "fleet", [], {"GRIDWISE_ALLOW_SYNTHETIC": "1"}
         bench.peers.append(self)
 
     def command(self):
@@ -135,7 +137,7 @@ class Peer:
         join = ["--join", ",".join([bench.nobody, *(peer.listen for peer in contacts)])] if contacts else []
         with open(f"{self.data}.log", "a") as log:
             command = [bench.binary, *self.command(), *join]
-            environment = os.environ | {"GRIDWISE_ALLOW_SYNTHETIC": "1"}
+            environment = os.environ | self.variables
             self.process = subprocess.Popen(
                 command, stdout=log, stderr=log, cwd=bench.folder, env=environment
             )

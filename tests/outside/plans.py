@@ -146,11 +146,11 @@ class Clients:
             if among:
                 self.read(random.choice(among), random.random() < 0.2)
 
-    def keep_submitting(self, calm, deadline):
+    def keep_submitting(self, invent, calm, deadline):
         for number in itertools.count():
             if calm.wait(0.2):
                 return
-            self.submit(small_request(f"side-{number}"), deadline)
+            self.submit(invent(f"side-{number}"), deadline)
 
     def judge(self, request):
         record = sorted((told for told in self.record if told.request is request), key=lambda told: told.returned)
@@ -177,14 +177,14 @@ class Clients:
         self.bench.expect(request.name in self.proved, f"{request.name} ends", record[-1:] and record[-1].answer)
 
 
-def play(bench, peers, requests, faults, seconds):
+def play(bench, peers, requests, faults, seconds, invent=small_request):
     """Submits the requests and small ones beside them, during `faults()`. All must be proved within so many seconds."""
     clients, calm, done = Clients(bench, peers), threading.Event(), threading.Event()
     deadline = time.monotonic() + seconds
     with ThreadPoolExecutor(len(requests) + 5) as pool:
         readers = [pool.submit(clients.keep_reading, done) for _ in range(4)]
         writers = [pool.submit(clients.submit, request, deadline) for request in requests]
-        writers.append(pool.submit(clients.keep_submitting, calm, deadline))
+        writers.append(pool.submit(clients.keep_submitting, invent, calm, deadline))
         try:
             faults()
             calm.set()
