@@ -6,7 +6,7 @@
 
 use crate::Checked;
 use crate::format::{
-    Argument, Dual, Inequality, Leaf, Method, Move, Record, Region, RingRecord, RouteRecord, Step,
+    Argument, Dual, Inequality, Leaf, Method, Move, Record, Region, RingRecord, RingRow, RouteRecord, Step,
 };
 use crate::rejection::rejection;
 
@@ -44,11 +44,16 @@ pub fn for_passes(record: &Record) -> u64 {
         Record::Rings(RingRecord::Plan(_)) => BYTES_PER_PASS,
         // A row visits the edges of the vertices that it names.
         Record::Rings(RingRecord::Node { prices, .. }) => {
-            BYTES_PER_PASS + BYTES_PER_COVER_PASS * prices.len() as u64
+            BYTES_PER_PASS + BYTES_PER_COVER_PASS * prices.iter().map(|own| ring_rows(&own.0)).sum::<u64>()
         }
         Record::Reductions { steps, .. } => steps.iter().map(for_step).sum(),
         Record::Fragment { moves, .. } => for_moves(moves),
     }
+}
+
+/// It, and those that it is made of.
+fn ring_rows(row: &RingRow) -> u64 {
+    1 + if let RingRow::Half { rows, .. } = row { rows.iter().map(ring_rows).sum() } else { 0 }
 }
 
 fn for_step(step: &Step) -> u64 {

@@ -160,19 +160,19 @@ fn optimum_of_area(file: &str, packed: &[u8]) -> Checked<Cost> {
     }
 }
 
-fn optimum_with_rings(map: &Arc<Trenches>, records: &mut Records, threads: usize) -> Checked<Cost> {
+fn optimum_with_rings(map: &Trenches, records: &mut Records, threads: usize) -> Checked<Cost> {
     let Some(Record::Rings(RingRecord::Plan(edges))) = records.next_decoded()? else {
         return Err(rejection!("the claim: the terminals can be joined"));
     };
-    let (cost, map) = (map.cost_of(&edges).map_err(|why| why.at("the claim"))?, map.clone());
+    let (cost, model) = (map.cost_of(&edges).map_err(|why| why.at("the claim"))?, rings::Model::new(map));
     refute_all(records, threads, cost, move |record| {
         let Record::Rings(RingRecord::Node { code, shift, prices }) = record else {
             return Err(rejection!("it is out of order"));
         };
-        let passed = prices.into_iter().map(|(row, price)| Ok((rings::pass(&map, row)?, price)));
+        let passed = prices.into_iter().map(|(row, price)| Ok((rings::pass(&model, row)?, price)));
         let passed = passed.collect::<Checked<Vec<_>>>()?;
         let bound = rings::bound(
-            &map,
+            &model,
             &code,
             shift,
             &Vec::from_iter(passed.iter().map(|(row, price)| (row, *price))),

@@ -6,7 +6,7 @@ use crate::rejection::{ensure, rejection};
 use crate::sites::Sites;
 use crate::units::Ends;
 use crate::{Checked, Cost, MAX_COST, Vertex};
-use receipt::{Place, hash};
+use receipt::hash;
 use std::collections::BTreeSet;
 
 #[derive(Clone, Copy)]
@@ -19,6 +19,11 @@ pub struct Point {
 
 impl Point {
     pub const JUNCTION: Self = Self { absence: Some(0), is_group: false, is_protected: false };
+
+    /// Whether a plan gains nothing by serving it.
+    pub fn is_idle(&self) -> bool {
+        self.absence == Some(0) && !self.is_group && !self.is_protected
+    }
 }
 
 pub struct Trenches {
@@ -30,7 +35,7 @@ pub struct Trenches {
     arcs: Vec<u32>,
     /// For each arc, how many routes it counts as: 1, but 2 across a bridge of the whole map, and 0 back over it.
     strengths: Vec<u8>,
-    pub(crate) fingerprint: u64,
+    fingerprint: u64,
 }
 
 /// A depth-first search along some edges, which passes through no group.
@@ -110,6 +115,15 @@ impl Trenches {
 
     pub fn point(&self, vertex: Vertex) -> &Point {
         &self.points[vertex as usize]
+    }
+
+    /// Whether any site that is worth serving needs only one route.
+    pub fn has_trees(&self) -> bool {
+        self.points.iter().any(|point| !point.is_protected && point.absence != Some(0))
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
     }
 
     pub fn root(&self) -> Vertex {
@@ -237,31 +251,5 @@ impl Trenches {
     pub fn is_feasible(&self) -> bool {
         let walk = self.walk([self.root], |_| true);
         (0..).zip(&self.points).all(|(vertex, point)| point.absence.is_some() || walk.has_reached(vertex))
-    }
-
-    /// The columns of the integer program are as `format/rings.rs` says.
-    pub fn core_edge(&self, edge: u32) -> u32 {
-        2 * self.edges().len() as u32 + edge
-    }
-
-    pub fn core_vertex(&self, vertex: Vertex) -> u32 {
-        3 * self.edges().len() as u32 + vertex
-    }
-
-    pub fn left_out(&self, vertex: Vertex) -> u32 {
-        self.core_vertex(self.points().len() as u32 + vertex)
-    }
-
-    /// Whether a tree may have it.
-    pub fn is_branch(&self, arc: u32) -> bool {
-        let (tail, head) = (self.point(self.tail(arc)), self.point(self.head(arc)));
-        self.tail(arc) != self.head(arc)
-            && !tail.is_group
-            && self.strength(arc) > 0
-            && (head.is_group || !head.is_protected)
-    }
-
-    pub fn place(&self) -> Place {
-        Place::root(self.fingerprint)
     }
 }

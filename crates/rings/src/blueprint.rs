@@ -1,41 +1,44 @@
 //! A plan or a draft as bytes: the best solution, and the root's LP as it stands.
 
 use crate::layout::Layout;
-use crate::lp::{Lp, Program, Row};
+use crate::lp::{Lp, Program, Row, Saved};
+use linear::Basis;
 use proof::format::RingRow;
 use search::{Failure, Solution};
 use serde::{Deserialize, Serialize};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Blueprint {
     format: u8,
     best: Solution,
     rounds: u32,
-    balance: f64,
     /// Those that are not 0, by column.
     values: Vec<(u32, f32)>,
     rows: Vec<(RingRow, f64)>,
+    /// Each variable's side, and whether each row is anchored at its dual.
+    basis: Option<(Vec<i8>, Vec<bool>)>,
 }
 
-pub fn encode(best: &Layout, lp: &Lp, rounds: u32) -> Result<Vec<u8>, Failure> {
-    let values = (0..).zip(&lp.values).filter(|(_, value)| **value > 0.0);
-    let rows = lp.rows.iter().filter(|row| row.dual > 0.0);
+pub fn encode(program: &Program, best: &Layout, root: &Saved, rounds: u32) -> Result<Vec<u8>, Failure> {
+    let values = (0..).zip(&root.lp.values).filter(|(_, value)| **value > 0.0);
+    let rows = root.lp.rows.iter().filter(|row| row.dual > 0.0 || root.basis.is_some());
+    let basis = |own: &Basis| (own.sides.clone(), own.anchors.iter().map(|&anchor| anchor > 0.0).collect());
     let blueprint = Blueprint {
         format: FORMAT,
-        best: best.solution(),
+        best: program.expanded(best).solution(),
         rounds,
-        balance: lp.balance,
         values: values.map(|(column, &value)| (column, value as f32)).collect(),
         rows: rows.map(|row| (row.passed.row().clone(), row.dual)).collect(),
+        basis: root.basis.as_ref().map(basis),
     };
     postcard::to_stdvec(&blueprint).map_err(|error| Failure(error.to_string()))
 }
 
-pub fn decode(program: &Program, bytes: &[u8]) -> Result<(Layout, Lp, u32), Failure> {
+pub fn decode(program: &Program, bytes: &[u8]) -> Result<(Layout, Saved, u32), Failure> {
     let read = || {
-        let Blueprint { format: FORMAT, best, rounds, balance, values, rows } =
+        let Blueprint { format: FORMAT, best, rounds, values, rows, basis } =
             postcard::from_bytes(bytes).ok()?
         else {
             return None;
@@ -44,12 +47,17 @@ pub fn decode(program: &Program, bytes: &[u8]) -> Result<(Layout, Lp, u32), Fail
         for (column, value) in values {
             *all.get_mut(column as usize)? = Some(value.into()).filter(|own| (0.0..=1.0).contains(own))?;
         }
-        let is_positive = |number: f64| number.is_finite() && number > 0.0;
-        let row = |(row, dual)| {
-            Some(Row::new(proof::rings::pass(&program.map, row).ok().filter(|_| is_positive(dual))?, dual))
+        let row = |(row, dual): (_, f64)| {
+            let passed = proof::rings::pass(&program.model, row).ok();
+            Some(Row::new(passed.filter(|_| dual.is_finite() && dual >= 0.0)?, dual))
         };
-        let rows = rows.into_iter().map(row).collect::<Option<_>>().filter(|_| is_positive(balance))?;
-        Some((Layout::decode(&program.map, &best.bytes)?, Lp::resumed(program, rows, all, balance), rounds))
+        let rows: Vec<_> = rows.into_iter().map(row).collect::<Option<_>>()?;
+        let basis = basis.map(|(sides, are_anchored)| {
+            let anchors =
+                rows.iter().zip(are_anchored).map(|(row, is_anchored)| row.dual * f64::from(is_anchored));
+            Basis { sides, weights: Vec::new(), anchors: anchors.collect() }
+        });
+        Some((program.decode(&best.bytes)?, Saved { lp: Lp::resumed(program, rows, all), basis }, rounds))
     };
     read().ok_or_else(|| Failure("the plan is not for this file".into()))
 }

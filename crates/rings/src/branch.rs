@@ -1,10 +1,10 @@
 //! The shared search. Nothing is deduced at a node but its bound, so a code alone says what it holds (rule 4).
 
+use crate::findings::Shared;
 use crate::layout::Layout;
-use crate::lp::{Lp, Program, literals};
-use crate::node::{self, Judge, Verdict};
-use crate::root::Shared;
-use crate::tuning::{SAVED_COLUMNS, WINDOW_SHARE, WINDOW_SIZES};
+use crate::lp::{Lp, Program, Saved, literals};
+use crate::node::{Bounder, Judge, Verdict};
+use crate::tuning::{SAVED_COLUMNS, SEARCH_TRIALS, WINDOW_SHARE, WINDOW_SIZES};
 use proof::format::{Record, RingRecord};
 use search::{
     Code, Context, Cost, Decision, Expansion, Failure, Fragment, Place, Problem, Receipt, Solution, Trie,
@@ -16,7 +16,7 @@ use std::sync::Arc;
 pub struct Tree {
     pub program: Arc<Program>,
     /// A hint, which every jump starts from.
-    pub root: Lp,
+    pub root: Saved,
     pub first: Layout,
     pub bound: Cost,
     pub windows: Shared,
@@ -25,11 +25,11 @@ pub struct Tree {
 
 impl Problem for Tree {
     fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
-        Layout::decode(&self.program.map, solution).map(|layout| layout.cost)
+        Layout::decode(&self.program.whole, solution).map(|layout| layout.cost)
     }
 
     fn first_solution(&self) -> Solution {
-        self.first.solution()
+        self.program.expanded(&self.first).solution()
     }
 
     fn first_bound(&self) -> Cost {
@@ -37,21 +37,22 @@ impl Problem for Tree {
     }
 
     fn root(&self) -> Option<Place> {
-        Some(self.program.map.place())
+        Some(self.program.model.place())
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn search::Cursor> {
         let (code, above, receipt, proof, last_work, owed) = Default::default();
-        Box::new(Cursor { lp: self.root.clone(), tree: self, code, above, receipt, proof, last_work, owed })
+        let bounder = Bounder::new(&self.program, &self.root, self.program.has_trees(), SEARCH_TRIALS);
+        Box::new(Cursor { bounder, tree: self, code, above, receipt, proof, last_work, owed })
     }
 }
 
 struct Cursor {
     tree: Arc<Tree>,
     code: Code,
-    lp: Lp,
+    bounder: Bounder,
     /// The LPs of the nearest ancestors, with their depths.
-    above: VecDeque<(usize, Lp)>,
+    above: VecDeque<(usize, Saved)>,
     receipt: Receipt,
     /// Of the nodes that were closed since it was last taken.
     proof: Option<Fragment>,
@@ -75,13 +76,13 @@ impl Judge for Checker<'_, '_> {
 
     fn offer(&mut self, layout: Layout) {
         if self.context.borrow().best().is_none_or(|best| layout.cost < best.cost) {
-            self.context.borrow_mut().offer(layout.solution());
+            self.context.borrow_mut().offer(self.program.expanded(&layout).solution());
         }
     }
 
     fn closes(&mut self, lp: &Lp) -> bool {
         let (shift, prices) = lp.prices();
-        let receipt = proof::rings::receipt(&self.program.map, &literals(self.code), shift, &prices)
+        let receipt = proof::rings::receipt(&self.program.model, &literals(self.code), shift, &prices)
             .unwrap_or_default();
         self.receipt = self.receipt.or_higher(receipt);
         receipt.claim() >= self.cutoff()
@@ -90,7 +91,7 @@ impl Judge for Checker<'_, '_> {
 
 impl Cursor {
     fn record(&mut self) -> Result<(), Failure> {
-        let (shift, prices) = self.lp.prices();
+        let (shift, prices) = self.bounder.exact.lp.prices();
         let prices = prices.into_iter().map(|(row, price)| (row.row().clone(), price)).collect();
         let record = Record::Rings(RingRecord::Node { code: literals(&self.code), shift, prices });
         let bytes = proof::frame::encode(&record).map_err(|error| Failure(error.to_string()))?;
@@ -104,14 +105,12 @@ impl Cursor {
     fn improve(&mut self, context: &mut dyn Context) {
         let Tree { program, windows, .. } = &*self.tree;
         let held = context.best().filter(|held| held.cost < windows.lock().best.cost);
-        held.and_then(|held| Layout::decode(&program.map, &held.bytes))
-            .into_iter()
-            .for_each(|own| windows.offer(own));
-        windows.follow(self.lp.guide(program));
+        held.and_then(|held| program.decode(&held.bytes)).into_iter().for_each(|own| windows.offer(own));
+        windows.follow(self.bounder.exact.lp.guide(program));
         self.owed -= windows.improve(program, &|| context.interrupted()).unwrap_or(0) as f64;
         let best = windows.lock().best.clone();
         if context.best().is_none_or(|held| best.cost < held.cost) {
-            context.offer(best.solution());
+            context.offer(program.expanded(&best).solution());
         }
     }
 }
@@ -119,23 +118,22 @@ impl Cursor {
 impl search::Cursor for Cursor {
     fn jump(&mut self, code: &[Decision]) {
         self.above.clear();
-        self.lp.clone_from(&self.tree.root);
+        self.bounder.restore(&self.tree.root);
         (self.code, self.receipt, self.proof) = (code.to_vec(), Receipt::BLANK, None);
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
         let program = &*self.tree.program.clone();
-        if self.owed > 0.0 && program.map.points().len() > WINDOW_SIZES[0] {
+        if self.owed > 0.0 && program.map().points().len() > WINDOW_SIZES[1] as usize {
             self.improve(context);
         }
-        let seed = self.code.iter().fold(0, |seed, own| search::mix(seed ^ u64::from(own.variable())));
         let context = RefCell::new(context);
         let mut checker = Checker { program, code: &self.code, context: &context, receipt: Receipt::BLANK };
         let stop = || context.borrow().interrupted();
-        self.lp.enter(program, &self.code);
-        let verdict = node::bound(program, &mut self.lp, seed, &mut checker, &stop);
-        let is_closed = matches!(verdict, Verdict::Closed) || checker.closes(&self.lp);
-        (self.receipt, self.last_work) = (checker.receipt, std::mem::take(&mut self.lp.work).max(1));
+        let verdict = self.bounder.bound(program, &self.code, &mut checker, &stop);
+        let lp = &mut self.bounder.exact.lp;
+        let is_closed = matches!(verdict, Verdict::Closed) || checker.closes(lp);
+        (self.receipt, self.last_work) = (checker.receipt, std::mem::take(&mut lp.work).max(1));
         self.owed += WINDOW_SHARE * self.last_work as f64;
         context.borrow_mut().raise_bound(self.receipt.claim());
         match verdict {
@@ -153,10 +151,10 @@ impl search::Cursor for Cursor {
 
     fn descend(&mut self, decision: Decision) {
         match self.above.back().filter(|(depth, _)| *depth == self.code.len()) {
-            Some((_, lp)) => self.lp.clone_from(lp),
-            None => self.above.push_back((self.code.len(), self.lp.clone())),
+            Some((_, saved)) => self.bounder.restore(saved),
+            None => self.above.push_back((self.code.len(), self.bounder.save())),
         }
-        if self.above.len() > (SAVED_COLUMNS / self.lp.values.len()).max(1) {
+        if self.above.len() > (SAVED_COLUMNS / self.tree.program.column_count()).max(1) {
             self.above.pop_front();
         }
         self.code.push(decision);
@@ -170,7 +168,7 @@ impl search::Cursor for Cursor {
     }
 
     fn receipt(&self) -> Option<(Place, Receipt)> {
-        Some((self.tree.program.map.place(), self.receipt))
+        Some((self.tree.program.model.place(), self.receipt))
     }
 
     fn take_fragment(&mut self, _however_small: bool) -> Option<Fragment> {

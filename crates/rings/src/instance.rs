@@ -40,7 +40,7 @@ impl Instance {
     /// Only if the checker reads the same map from the file.
     fn program(&self) -> Result<Arc<Program>, Failure> {
         let make = || match self.file.checkers_reading().transpose()? {
-            Some(reading) if reading.rings().map(|own| own.place()) != Some(self.map.place()) => {
+            Some(reading) if reading.rings().map(|own| own.fingerprint()) != Some(self.map.fingerprint()) => {
                 Err(Failure("the checker reads the file otherwise than the solver, which is a bug".into()))
             }
             _ => Ok(Arc::new(Program::new(self.map.clone()))),
@@ -103,10 +103,12 @@ impl Waiting {
             return Ok(presolver);
         }
         let start = instance.start.as_ref().and_then(|start| Layout::of_edges(&instance.map, &start.edges));
-        let first = start.into_iter().chain(heuristic::first(&instance.map, stop)).min_by_key(|own| own.cost);
+        let program = instance.program()?;
+        let start = start.and_then(|start| program.condensed(&start));
+        let first = start.into_iter().chain(heuristic::first(program.map(), stop)).min_by_key(|own| own.cost);
         let first = first
             .ok_or_else(|| Failure("cost overflow: a plan costs 2^60 or more. Use a larger unit".into()))?;
-        Ok(begun.insert(Presolver::new(instance.program()?, first, *seed)))
+        Ok(begun.insert(Presolver::new(program, first, *seed)))
     }
 }
 
@@ -150,6 +152,7 @@ impl search::Instance for Instance {
         match self.has_solution() {
             true => {
                 let trees = Trees::new(self.file.clone(), self.file.offset().saturating_sub(self.offset()));
+                let trees = trees.filter(|_| self.map.has_trees());
                 Box::new(Waiting { instance: self.clone(), seed, begun: None, trees })
             }
             false => Box::new(Presolved::Infeasible),

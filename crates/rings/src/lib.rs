@@ -5,6 +5,8 @@
 
 mod blueprint;
 mod branch;
+mod branching;
+mod findings;
 mod heuristic;
 mod instance;
 mod layout;
@@ -13,15 +15,13 @@ mod node;
 mod plan;
 mod presolve;
 mod root;
-mod skeleton;
 mod trees;
 mod tuning;
 mod window;
 
 pub use instance::Instance;
 
-/// Long loops ask it, and then end with whatever they have.
-type Stop<'a> = &'a dyn Fn() -> bool;
+use linear::Stop;
 
 #[test]
 fn imports_go_one_way() {

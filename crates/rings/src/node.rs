@@ -1,14 +1,17 @@
 //! Bounds one node of a branch and cut, for the shared search and for a window's.
 
 use crate::Stop;
+use crate::branching::{self, History};
 use crate::heuristic;
 use crate::layout::Layout;
-use crate::lp::{Lp, Program};
-use crate::tuning::{NODE_ROUNDS, NODE_STEPS};
+use crate::lp::{Exact, Lp, Program, Saved};
+use crate::tuning::{
+    FRACTIONAL, NEARLY_WHOLE, NODE_ROUNDS, NODE_STALL, NODE_STEPS, ROUNDING_LEVELS, Trials, WHOLE,
+};
+use linear::Status;
 use search::{Cost, Decision};
 
 pub enum Verdict {
-    /// By the LP's own sums.
     Closed,
     Split(Decision),
     Stopped,
@@ -22,41 +25,138 @@ pub trait Judge {
 
     /// Asked when the LP's bound seems to reach the cutoff.
     fn closes(&mut self, lp: &Lp) -> bool;
+
+    /// A bound above this closes a node.
+    fn target(&self) -> f64 {
+        self.cutoff() as f64 * (1.0 - 1e-14) - 0.999
+    }
 }
 
-/// The LP has entered the node.
-pub fn bound(program: &Program, lp: &mut Lp, seed: u64, judge: &mut dyn Judge, stop: Stop) -> Verdict {
-    let [least, usual, most] = NODE_ROUNDS;
-    for round in 0.. {
-        let target = judge.cutoff() as f64 * (1.0 - 1e-14) - 1.0;
-        if lp.bound > target && judge.closes(lp) {
+/// Whether the LP's bound closes its node.
+fn is_closed(lp: &Lp, judge: &mut dyn Judge) -> bool {
+    lp.bound > judge.target() && judge.closes(lp)
+}
+
+pub struct Bounder {
+    pub exact: Exact,
+    /// Whether nodes begin with first-order steps.
+    is_rough: bool,
+    history: History,
+    trials: Trials,
+}
+
+impl Bounder {
+    pub fn new(program: &Program, from: &Saved, is_rough: bool, trials: Trials) -> Self {
+        let mut bounder = Self { exact: Exact::new(program), is_rough, history: History::default(), trials };
+        bounder.restore(from);
+        bounder
+    }
+
+    pub fn save(&self) -> Saved {
+        Saved { lp: self.exact.lp.clone(), basis: (!self.is_rough).then(|| self.exact.basis()) }
+    }
+
+    pub fn restore(&mut self, saved: &Saved) {
+        self.exact.lp.clone_from(&saved.lp);
+        self.exact.lp.work = 0;
+        if !self.is_rough {
+            self.exact.reload(saved.basis.as_ref());
+        }
+    }
+
+    pub fn bound(
+        &mut self,
+        program: &Program,
+        code: &[Decision],
+        judge: &mut dyn Judge,
+        stop: Stop,
+    ) -> Verdict {
+        let Self { exact, history, is_rough, trials } = self;
+        let seed = code.iter().fold(0, |seed, own| search::mix(seed ^ u64::from(own.variable())));
+        exact.lp.enter(program, code);
+        if *is_rough {
+            match step(program, &mut exact.lp, seed, judge, stop) {
+                Some(verdict) => return verdict,
+                None => exact.reload(None),
+            }
+        }
+        if cut(program, exact, seed, judge, stop) {
             return Verdict::Closed;
+        } else if stop() {
+            return Verdict::Stopped;
+        }
+        let is_whole = exact.lp.fractional(WHOLE).next().is_none();
+        if is_whole {
+            let has = exact.lp.guide(program).usage.into_iter().map(|usage| usage > 0.5).collect();
+            heuristic::without_dead_ends(program.map(), has).into_iter().for_each(|own| judge.offer(own));
+        }
+        if is_whole || code.len().is_multiple_of(ROUNDING_LEVELS) {
+            round_off(program, &mut exact.lp, judge, stop);
+            exact.solve(program, judge.target(), stop);
+            if is_closed(&exact.lp, judge) {
+                return Verdict::Closed;
+            }
+        }
+        let decision = history.choose(program, exact, judge.target(), *trials, stop);
+        match decision.or_else(|| exact.lp.any_free()) {
+            Some(decision) => Verdict::Split(decision),
+            // With every column fixed, duals only add noise.
+            None if judge.closes(exact.lp.without_duals(program)) => Verdict::Closed,
+            None => Verdict::Stopped,
+        }
+    }
+}
+
+/// `None` if the values are nearly whole. The simplex method then ends soon, and steps would not.
+fn step(program: &Program, lp: &mut Lp, seed: u64, judge: &mut dyn Judge, stop: Stop) -> Option<Verdict> {
+    let [least, most] = NODE_ROUNDS;
+    for round in 0.. {
+        if is_closed(lp, judge) {
+            return Some(Verdict::Closed);
         } else if stop() {
             break;
         }
-        let is_hopeful = lp.cost.max(2.0 * lp.bound - lp.cost) > target;
-        if round >= if is_hopeful { usual } else { least } {
-            let doubtful = lp.doubtful(program);
-            let is_fractional = doubtful.is_some_and(|(_, is_fractional)| is_fractional);
-            if lp.cost < target + 0.5 || doubtful.is_none() {
-                lp.work += 300 * program.map.edges().len() as u64;
-                heuristic::guided(&program.map, &lp.guide(program), stop)
-                    .into_iter()
-                    .for_each(|own| judge.offer(own));
+        let is_hopeful = lp.cost.max(2.0 * lp.bound - lp.cost) > judge.target();
+        if round >= if is_hopeful { most } else { least } {
+            if lp.cost < judge.target() {
+                round_off(program, lp, judge, stop);
             }
-            match doubtful {
-                _ if lp.bound > judge.cutoff() as f64 - 1.0 && judge.closes(lp) => return Verdict::Closed,
-                Some((decision, _)) if is_fractional || round >= most => return Verdict::Split(decision),
-                // With every column fixed, the duals only add noise.
-                None if judge.closes(lp) => return Verdict::Closed,
-                None if round > most => break,
-                _ => {}
-            }
+            let is_nearly_whole = lp.fractional(FRACTIONAL).count() < NEARLY_WHOLE;
+            return branching::most_doubtful(program, lp).filter(|_| !is_nearly_whole).map(Verdict::Split);
+        } else if round > 0 {
+            lp.renew_rows(program, round % 2 == 0, seed ^ round, stop);
         }
-        if round > 0 {
-            lp.renew_rows(program, seed ^ u64::from(round), stop);
-        }
-        lp.step(program, NODE_STEPS, judge.cutoff() as f64, stop);
+        lp.step(program, NODE_STEPS.0, NODE_STEPS.1, stop);
     }
-    Verdict::Stopped
+    Some(Verdict::Stopped)
+}
+
+/// Solves and adds rows, for as long as that pays. Returns whether the node is closed.
+fn cut(program: &Program, exact: &mut Exact, seed: u64, judge: &mut dyn Judge, stop: Stop) -> bool {
+    let (mut earlier, mut plain) = (None::<f64>, 0);
+    for round in 0.. {
+        let status = exact.solve(program, judge.target(), stop);
+        if is_closed(&exact.lp, judge) {
+            return true;
+        }
+        let (bound, before) = (exact.lp.bound, earlier.replace(exact.lp.bound));
+        let has_stalled =
+            before.is_some_and(|before| bound - before < NODE_STALL.0 * (judge.target() - before));
+        let is_due = has_stalled && plain <= NODE_STALL.1 && exact.lp.fractional(WHOLE).next().is_some();
+        if status != Status::Optimal || is_due || stop() {
+            break;
+        }
+        match exact.renew_rows(program, !has_stalled, search::mix(seed ^ round), stop) {
+            [0, 0] => break,
+            [added, _] => plain = added,
+        }
+    }
+    false
+}
+
+fn round_off(program: &Program, lp: &mut Lp, judge: &mut dyn Judge, stop: Stop) {
+    lp.work += 400 * program.map().edges().len() as u64;
+    heuristic::guided(program.map(), &lp.guide(program).usage, stop)
+        .into_iter()
+        .for_each(|own| judge.offer(own));
 }

@@ -2,9 +2,9 @@
 
 use crate::blueprint;
 use crate::branch::Tree;
+use crate::findings::Shared;
 use crate::layout::Layout;
 use crate::lp::Program;
-use crate::root::{self, Shared};
 use proof::format::{Claim, Record, RingRecord};
 use search::{Cost, Failure, Problem, Receipt, Solution};
 use std::sync::Arc;
@@ -20,14 +20,14 @@ impl Plan {
     pub fn open(file: Arc<steiner::Instance>, program: Arc<Program>, bytes: &[u8]) -> Result<Self, Failure> {
         let (first, root, _) = blueprint::decode(&program, bytes)?;
         let (bound, is_certifying) =
-            (root::checked(&program, &root), file.settings().assurance == Assurance::Certify);
+            (root.lp.checked(&program), file.settings().assurance == Assurance::Certify);
         let windows = Shared::new(&program, first.clone(), bound);
         let tree = Tree { program: program.clone(), root, first, bound, windows, is_certifying };
         Ok(Self { file, program, parts: [Arc::new(tree)] })
     }
 
     fn layout(&self, solution: &[u8]) -> Result<Layout, Failure> {
-        Layout::decode(&self.program.map, solution).ok_or_else(|| Failure("the solution is no plan".into()))
+        Layout::decode(&self.program.whole, solution).ok_or_else(|| Failure("the solution is no plan".into()))
     }
 }
 
@@ -49,7 +49,7 @@ impl search::Plan for Plan {
     }
 
     fn confirm(&self, roots: &[Receipt], solution: &Solution) -> Result<(), Failure> {
-        let bound = roots.first().map_or(0, |receipt| receipt.bound_at(self.program.map.place()));
+        let bound = roots.first().map_or(0, |receipt| receipt.bound_at(self.program.model.place()));
         let (cost, stated) = (self.layout(&solution.bytes)?.cost, solution.cost);
         let why =
             || format!("the plan costs {cost}, is said to cost {stated}, and has a checked bound of {bound}");

@@ -1,8 +1,9 @@
 //! Runs the root on threads of its own, while the engine's thread passes its findings on.
 
+use crate::findings::Shared;
 use crate::layout::Layout;
-use crate::lp::{Lp, Program};
-use crate::root::{Root, Shared};
+use crate::lp::{Lp, Program, Saved};
+use crate::root::Root;
 use crate::{Stop, blueprint};
 use search::{Context, Failure, Presolved, Slice, WORKER_STACK_BYTES};
 use std::sync::Arc;
@@ -27,7 +28,7 @@ pub struct Presolver {
 
 impl Presolver {
     pub fn new(program: Arc<Program>, first: Layout, seed: u64) -> Self {
-        let root = Root::new(&program, Lp::new(&program, first.cost), 0);
+        let root = Root::new(&program, Saved { lp: Lp::new(&program), basis: None }, 0);
         Self {
             shared: Shared::new(&program, first, seed),
             program,
@@ -107,7 +108,8 @@ fn advance(
         } else if has_stalled || is_alone && owed > 0 && !shared.is_exhausted() {
             owed = shared.improve(program, stop).map_or(0, |work| owed.saturating_sub(work));
         } else {
-            owed += root.round(program, shared, stop);
+            let work = root.round(program, shared, stop);
+            owed = if shared.is_exhausted() { 0 } else { owed + work };
         }
     }
     false
@@ -121,9 +123,9 @@ fn exchange(program: &Program, shared: &Shared, context: &mut dyn Context) {
     match context.best() {
         Some(held) if held.cost == best.cost => {}
         Some(held) if held.cost < best.cost => {
-            Layout::decode(&program.map, &held.bytes).into_iter().for_each(|layout| shared.offer(layout))
+            program.decode(&held.bytes).into_iter().for_each(|layout| shared.offer(layout))
         }
-        _ => context.offer(best.solution()),
+        _ => context.offer(program.expanded(&best).solution()),
     }
     context.raise_bound(bound);
 }
@@ -140,7 +142,7 @@ impl search::Presolver for Presolver {
         self.due = self.spent + self.spent.clamp(DRAFTS[0], DRAFTS[1]);
         // A draft's bytes are never those of a plan.
         let rounds = if has_ended { u32::MAX } else { self.root.rounds };
-        let bytes = blueprint::encode(&self.shared.lock().best, &self.root.peak.1, rounds)?;
+        let bytes = blueprint::encode(&self.program, &self.shared.lock().best, &self.root.peak.1, rounds)?;
         Ok(if is_done { Slice::Done(Presolved::Plan(bytes)) } else { Slice::Draft(bytes) })
     }
 

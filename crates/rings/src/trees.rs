@@ -1,9 +1,9 @@
 //! Along roads nearly all of a plan is trees, which the plain solver finds and bounds far sooner than the cut LP does.
 //! It is run on the file without its rule, for a first bound, and then for the best trees on the rings that mend that.
 
+use crate::heuristic;
 use crate::layout::Layout;
 use crate::tuning::PLAIN_SECONDS_PER_EDGE;
-use crate::{heuristic, skeleton};
 use proof::rings::Trenches;
 use search::{Context, Cost, Failure, Instance as _, Presolved, Presolver, Slice, Solution};
 use std::fmt::Write;
@@ -66,7 +66,9 @@ impl Trees {
             return Ok(None);
         };
         let layout = match self.task {
-            Task::Bound { .. } => with_rings(map, &edges, outer),
+            Task::Bound { .. } => {
+                heuristic::guided(map, &heuristic::guide_of(map, &edges), &|| outer.interrupted())
+            }
             Task::Hang { mut kept, origins } => {
                 edges.iter().for_each(|&edge| kept[origins[edge as usize]] = true);
                 heuristic::without_dead_ends(map, kept)
@@ -119,19 +121,6 @@ impl Trees {
             steiner::Instance::parse(text.as_bytes(), Settings::default().with_assurance(Assurance::Plain));
         Some(Self::of(file.ok()?.into(), Task::Hang { kept, origins }))
     }
-}
-
-/// Mends the tree greedily, for the context, and then with care.
-fn with_rings(map: &Trenches, tree: &[u32], context: &mut dyn Context) -> Option<Layout> {
-    let guide = heuristic::guide_of(map, tree);
-    let greedy = heuristic::guided(map, &guide, &|| context.interrupted())?;
-    context.offer(greedy.solution());
-    let (is_laid, stop) =
-        (Vec::from_iter(guide.iter().map(|&wanted| wanted > 0.0)), || context.interrupted());
-    let rings = skeleton::rings(map, &is_laid, &stop);
-    let careful = rings
-        .and_then(|rings| heuristic::guided(map, &heuristic::guide_of(map, &[tree, &rings].concat()), &stop));
-    careful.into_iter().chain([greedy]).min_by_key(|layout| layout.cost)
 }
 
 /// The plain solver's window on the engine.

@@ -1,8 +1,7 @@
 //! The proof for a file with protected sites. A plan is an undirected *core*, which has two routes to each of its
 //! vertices, and directed trees that hang on it.
 //!
-//! With `m` edges and `n` vertices, the columns are: `a` for arc `a` in a tree, `2m + e` for edge `e` in the core,
-//! `3m + v` for vertex `v` in the core, and `3m + n + v` for leaving it out.
+//! Rows name the vertices and arcs of the condensed map, and codes its columns, as `rings/model.rs` numbers them.
 
 use super::items;
 use crate::Vertex;
@@ -33,7 +32,7 @@ pub enum RingRow {
     Onward(Vertex),
     /// The arc's tail is in the core if its edge is, or if it serves a protected group.
     Held(u32),
-    /// Its edge is used in one way at most, and not at all if its tail is left out.
+    /// Its edge is used in one way at most, and only if its tail is served.
     Used(u32),
     /// Two routes of the core enter a set without the root, if `sink` is in the core, or is a protected group that is
     /// served from within the set.
@@ -48,11 +47,11 @@ pub enum RingRow {
         #[serde(with = "items")]
         set: Vec<Vertex>,
     },
-    /// Half the sum, rounded up, of `Core` for each vertex of the handle alone, and of "each tooth is used once at most".
-    Parity {
+    /// Half the sum of these rows and of "it is 1 at most" for each of these columns, with both sides rounded up.
+    Half {
         #[serde(with = "items")]
-        handle: Vec<Vertex>,
+        rows: Vec<RingRow>,
         #[serde(with = "items")]
-        teeth: Vec<u32>,
+        columns: Vec<u32>,
     },
 }

@@ -1,8 +1,8 @@
 //! The bound that prices give a node: with the priced rows moved into the cost, each column takes its cheaper value.
 
-use super::rows::{PassedRow, columns};
+use super::model::Model;
+use super::rows::PassedRow;
 use crate::rejection::{ensure, rejection};
-use crate::trenches::Trenches;
 use crate::{Checked, Cost, MAX_COST};
 use receipt::Receipt;
 
@@ -10,14 +10,13 @@ use receipt::Receipt;
 const MOST_SHIFT: u8 = 30;
 
 /// No solution of the integer program that agrees with the code costs less.
-pub fn bound(map: &Trenches, code: &[(u32, bool)], shift: u8, prices: &[(&PassedRow, u64)]) -> Checked<Cost> {
+pub fn bound(model: &Model, code: &[(u32, bool)], shift: u8, prices: &[(&PassedRow, u64)]) -> Checked<Cost> {
     ensure!(shift <= MOST_SHIFT, "the prices are too fine");
-    let scaled =
-        columns(map).map(|(cost, values)| (i128::from(cost) << shift, *values.start(), *values.end()));
+    let scaled = model.columns().iter().map(|own| (i128::from(own.cost) << shift, own.least, own.most));
     let mut columns = Vec::from_iter(scaled);
     let mut total = 0i128;
     for &(row, price) in prices {
-        ensure!(row.map == map.fingerprint, "a priced row is of another file");
+        ensure!(row.model == model.fingerprint, "a priced row is of another file");
         total += i128::from(price) * i128::from(row.least());
         for &(column, factor) in row.terms() {
             columns[column as usize].0 -= i128::from(price) * i128::from(factor);
@@ -39,11 +38,11 @@ pub fn bound(map: &Trenches, code: &[(u32, bool)], shift: u8, prices: &[(&Passed
 
 /// For that bound, at that node.
 pub fn receipt(
-    map: &Trenches,
+    model: &Model,
     code: &[(u32, bool)],
     shift: u8,
     prices: &[(&PassedRow, u64)],
 ) -> Checked<Receipt> {
-    let place = code.iter().fold(map.place(), |place, own| place.child(own.0, own.1));
-    Ok(Receipt::issue(place, bound(map, code, shift, prices)?))
+    let place = code.iter().fold(model.place(), |place, own| place.child(own.0, own.1));
+    Ok(Receipt::issue(place, bound(model, code, shift, prices)?))
 }

@@ -1,10 +1,13 @@
 //! The rules for protected sites. "Protected sites" in `docs/reference/certificate.md` has their arguments.
 //!
-//! Nothing is reduced. A node is bounded by prices on rows that the checker writes out for itself.
+//! The checker condenses the map for itself. A node is bounded by prices on rows that it writes out for itself too.
 
 mod bound;
+mod condense;
+mod model;
 mod rows;
 
 pub use crate::trenches::{Point, Trenches, Walk};
 pub use bound::{bound, receipt};
-pub use rows::{PassedRow, columns, pass};
+pub use model::{Column, Model};
+pub use rows::{PassedRow, pass};

@@ -1,17 +1,16 @@
-//! The integer program of a file with protected sites: its columns, and the terms of each kind of row.
+//! The terms of each kind of row.
 
+use super::model::Model;
 use crate::format::RingRow;
-use crate::rejection::ensure;
-use crate::trenches::Trenches;
-use crate::{Checked, Cost, Vertex};
-use std::ops::RangeInclusive;
+use crate::rejection::{ensure, rejection};
+use crate::{Checked, Vertex};
 
 /// The sum of its terms is at least `least`.
 pub struct PassedRow {
     row: RingRow,
     terms: Vec<(u32, i32)>,
     least: i32,
-    pub(super) map: u64,
+    pub(super) model: u64,
 }
 
 impl PassedRow {
@@ -19,7 +18,7 @@ impl PassedRow {
         &self.row
     }
 
-    /// Columns, each once, with their factors.
+    /// Columns that are not fixed, in rising order, with their factors.
     pub fn terms(&self) -> &[(u32, i32)] {
         &self.terms
     }
@@ -29,109 +28,117 @@ impl PassedRow {
     }
 }
 
-/// In order: what each costs, and the values that it may take.
-pub fn columns(map: &Trenches) -> impl Iterator<Item = (Cost, RangeInclusive<u8>)> {
-    let arcs = (0..2 * map.edges().len() as u32)
-        .map(|arc| (map.edges()[arc as usize / 2].1, 0..=map.is_branch(arc).into()));
-    let edges = map.edges().iter().enumerate();
-    let edges = edges.map(|(edge, &([a, b], cost))| (cost, 0..=(a != b && !map.is_drop(edge)).into()));
-    let in_core = map.points().iter().map(|point| {
-        let is_sure = point.is_protected && point.absence.is_none() && !point.is_group;
-        (0, is_sure.into()..=(!point.is_group).into())
-    });
-    let left_out =
-        map.points().iter().map(|own| (own.absence.unwrap_or(0), 0..=own.absence.is_some().into()));
-    arcs.chain(edges).chain(in_core).chain(left_out)
+type Terms = Vec<(u32, i64)>;
+
+pub fn pass(model: &Model, row: RingRow) -> Checked<PassedRow> {
+    let (terms, least) = written_out(model, &row)?;
+    let small = |number: i64| i32::try_from(number).map_err(|_| rejection!("a row's numbers are too large"));
+    let terms =
+        terms.into_iter().map(|(column, factor)| Ok((column, small(factor)?))).collect::<Checked<_>>()?;
+    Ok(PassedRow { row, terms, least: small(least)?, model: model.fingerprint })
 }
 
-pub fn pass(map: &Trenches, row: RingRow) -> Checked<PassedRow> {
-    let entering = |vertex| map.arcs_from(vertex).iter().map(|arc| arc ^ 1).filter(|&arc| map.is_branch(arc));
-    let states = |vertex, factor| {
-        let states = entering(vertex).chain([map.core_vertex(vertex), map.left_out(vertex)]);
-        Vec::from_iter(states.map(|column| (column, factor)))
-    };
-    match &row {
+fn written_out(model: &Model, row: &RingRow) -> Checked<(Terms, i64)> {
+    let map = model.map();
+    let entering = |vertex| map.arcs_from(vertex).iter().map(|arc| model.tree_arc(arc ^ 1));
+    let served =
+        |vertex, factor| entering(vertex).chain([model.core_vertex(vertex)]).map(move |own| (own, factor));
+    let states = |vertex, factor| served(vertex, factor).chain([(model.left_out(vertex), factor)]).collect();
+    match row {
         RingRow::Fed(vertex) | RingRow::Once(vertex) | RingRow::Onward(vertex) => {
-            ensure_set(map, &[*vertex])?
+            ensure_set(model, &[*vertex])?
         }
         RingRow::Held(arc) | RingRow::Used(arc) => {
             ensure!((*arc as usize) < 2 * map.edges().len(), "a row's arc is out of range")
         }
         RingRow::Core { sink, set } | RingRow::Cut { sink, set } => {
-            ensure_set(map, set)?;
+            ensure_set(model, set)?;
             ensure!(set.binary_search(sink).is_ok(), "a cut's sink is outside its set");
         }
-        RingRow::Parity { handle, teeth } => {
-            ensure_set(map, handle)?;
-            let are_edges = teeth.iter().all(|&edge| (edge as usize) < map.edges().len());
-            ensure!(are_edges && teeth.is_sorted_by(|a, b| a < b), "a row's teeth are amiss");
+        RingRow::Half { columns, .. } => {
+            ensure!(
+                columns.iter().all(|&own| (own as usize) < model.columns().len()),
+                "a column is out of range"
+            )
         }
     }
-    let (terms, least) = match row {
+    let (terms, least) = match *row {
         RingRow::Fed(vertex) => (states(vertex, 1), 1),
         RingRow::Once(vertex) => (states(vertex, -1), -1),
         RingRow::Onward(vertex) => {
             ensure!(map.point(vertex).absence == Some(0), "a site may be the end of a branch");
-            let leaving = map.arcs_from(vertex).iter().map(|&arc| (arc, 1));
-            (leaving.chain(entering(vertex).map(|arc| (arc, -1))).collect(), 0)
+            let leaving = map.arcs_from(vertex).iter().map(|&arc| (model.tree_arc(arc), 1));
+            (leaving.chain(entering(vertex).map(|own| (own, -1))).collect(), 0)
         }
         RingRow::Held(arc) => {
-            let drop = map.point(map.head(arc)).is_protected.then_some((arc, -1));
-            let ends = [(map.core_vertex(map.tail(arc)), 1), (map.core_edge(arc / 2), -1)];
+            let drop = map.point(map.head(arc)).is_protected.then_some((model.tree_arc(arc), -1));
+            let ends = [(model.core_vertex(map.tail(arc)), 1), (model.core_edge(arc / 2), -1)];
             (ends.into_iter().chain(drop).collect(), 0)
         }
         RingRow::Used(arc) => {
-            let ways = [arc, arc ^ 1, map.core_edge(arc / 2), map.left_out(map.tail(arc))];
-            (ways.map(|column| (column, -1)).into(), -1)
+            let ways =
+                [model.tree_arc(arc), model.tree_arc(arc ^ 1), model.core_edge(arc / 2)].map(|own| (own, -1));
+            match map.tail(arc) {
+                tail if map.point(tail).is_idle() => (served(tail, 1).chain(ways).collect(), 0),
+                tail => (ways.into_iter().chain([(model.left_out(tail), -1)]).collect(), -1),
+            }
         }
         RingRow::Core { sink, ref set } if map.point(sink).is_group => {
             ensure!(map.point(sink).is_protected, "a group that is not protected needs no core");
-            (border(map, set, |head| head == sink, (map.left_out(sink), 2)), 2)
+            (border(model, set, |head| head == sink, (model.left_out(sink), 2)), 2)
         }
-        RingRow::Core { sink, ref set } => (border(map, set, |_| false, (map.core_vertex(sink), -2)), 0),
+        RingRow::Core { sink, ref set } => (border(model, set, |_| false, (model.core_vertex(sink), -2)), 0),
         RingRow::Cut { sink, ref set } => {
             let leads_on = |head| head == sink || !map.point(head).is_group;
-            (border(map, set, leads_on, (map.left_out(sink), 2)), 2)
+            (border(model, set, leads_on, (model.left_out(sink), 2)), 2)
         }
-        RingRow::Parity { ref handle, ref teeth } => {
-            let degree = |&vertex: &Vertex| border(map, &[vertex], |_| false, (map.core_vertex(vertex), -2));
-            let once = teeth.iter().map(|&edge| (map.core_edge(edge), -1));
-            let halved = |(column, factor): (u32, i32)| (column, (factor + 1).div_euclid(2));
-            let sum = gathered(handle.iter().flat_map(degree).chain(once).collect());
-            (sum.into_iter().map(halved).collect(), -(teeth.len() as i32 / 2))
+        RingRow::Half { ref rows, ref columns } => {
+            let (mut terms, mut least) =
+                (Vec::from_iter(columns.iter().map(|&own| (own, -1))), -(columns.len() as i64));
+            for row in rows {
+                let own = written_out(model, row)?;
+                terms.extend(own.0);
+                least += own.1;
+            }
+            let ((terms, least), half) =
+                (gathered(model, terms, least), |number: i64| (number + 1).div_euclid(2));
+            (terms.into_iter().map(|(column, factor)| (column, half(factor))).collect(), half(least))
         }
     };
-    Ok(PassedRow { row, terms: gathered(terms), least, map: map.fingerprint })
+    Ok(gathered(model, terms, least))
 }
 
-fn ensure_set(map: &Trenches, set: &[Vertex]) -> Checked {
-    let is_proper = |&vertex: &Vertex| (vertex as usize) < map.points().len() && vertex != map.root();
+fn ensure_set(model: &Model, set: &[Vertex]) -> Checked {
+    let is_proper =
+        |&vertex: &Vertex| (vertex as usize) < model.map().points().len() && vertex != model.map().root();
     ensure!(set.iter().all(is_proper), "a row has the root, or a vertex that is out of range");
     ensure!(set.is_sorted_by(|a, b| a < b), "a row's vertices are out of order");
     Ok(())
 }
 
 /// The core's edges into the set, the arcs into those of its vertices that are `fed`, and one more term.
-fn border(map: &Trenches, set: &[Vertex], fed: impl Fn(Vertex) -> bool, more: (u32, i32)) -> Vec<(u32, i32)> {
-    let mut terms = vec![more];
+fn border(model: &Model, set: &[Vertex], fed: impl Fn(Vertex) -> bool, more: (u32, i64)) -> Terms {
+    let (map, mut terms) = (model.map(), vec![more]);
     let entering = set.iter().flat_map(|&vertex| map.arcs_from(vertex)).map(|arc| arc ^ 1);
     for arc in entering.filter(|&arc| set.binary_search(&map.tail(arc)).is_err()) {
-        if !map.is_drop(arc as usize / 2) {
-            terms.push((map.core_edge(arc / 2), map.strength(arc).into()));
-        }
-        if map.is_branch(arc) && fed(map.head(arc)) {
-            terms.push((arc, 2));
-        }
+        terms.push((model.core_edge(arc / 2), map.strength(arc).into()));
+        terms.extend(fed(map.head(arc)).then(|| (model.tree_arc(arc), 2)));
     }
     terms
 }
 
-fn gathered(mut terms: Vec<(u32, i32)>) -> Vec<(u32, i32)> {
-    terms.sort_unstable();
+/// Each column once, with the fixed ones moved to the other side.
+fn gathered(model: &Model, mut terms: Terms, mut least: i64) -> (Terms, i64) {
+    terms.retain(|&(column, factor)| {
+        let own = model.columns()[column as usize];
+        least -= factor * i64::from(own.least);
+        own.least < own.most
+    });
+    terms.sort_unstable_by_key(|&(column, _)| column);
     terms.dedup_by(|next, kept| {
         kept.1 += if next.0 == kept.0 { next.1 } else { 0 };
         next.0 == kept.0
     });
     terms.retain(|&(_, factor)| factor != 0);
-    terms
+    (terms, least)
 }

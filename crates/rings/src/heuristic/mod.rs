@@ -4,6 +4,7 @@ mod connect;
 mod ears;
 mod paths;
 mod prune;
+mod spare;
 
 use crate::Stop;
 use crate::layout::Layout;

@@ -1,5 +1,6 @@
 //! Takes out the edges that a plan does not need.
 
+use super::spare::Probe;
 use crate::Stop;
 use proof::rings::Trenches;
 use rustc_hash::FxHashMap;
@@ -47,11 +48,13 @@ pub fn chords(map: &Trenches, has: &mut [bool], prices: &[f64], stop: Stop) {
     }
     let mut edges = Vec::from_iter(dearest.into_values());
     edges.sort_by(|&a, &b| prices[b].total_cmp(&prices[a]).then(a.cmp(&b)));
+    let mut probe = Probe::new(map);
     for edge in edges.into_iter().take_while(|_| !stop()) {
         has[edge] = false;
-        let walk = map.walk([map.root()], |edge| has[edge]);
-        has[edge] = !map.edges()[edge].0.iter().all(|&end| walk.has_reached(end))
-            || map.exposed_site(&walk).is_some();
+        has[edge] = !probe.is_spare(has, edge).unwrap_or_else(|| {
+            let walk = map.walk([map.root()], |edge| has[edge]);
+            map.edges()[edge].0.iter().all(|&end| walk.has_reached(end)) && map.exposed_site(&walk).is_none()
+        });
     }
 }
 

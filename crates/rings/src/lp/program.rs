@@ -1,60 +1,110 @@
-//! The columns of a map's integer program, and the rows that are known from the start.
+//! A map's integer program, with the rows that are known from the start. All of it is about the condensed map.
 
 use super::row::Row;
-use crate::tuning::ENTRIES_IN_SHARD;
+use crate::layout::Layout;
 use proof::format::RingRow;
-use proof::rings::Trenches;
+use proof::rings::{Model, PassedRow, Trenches};
+use rustc_hash::FxHashSet;
 use std::sync::Arc;
 
 pub struct Program {
-    pub map: Arc<Trenches>,
-    pub(super) costs: Vec<f64>,
-    pub(super) limits: Vec<[u8; 2]>,
+    /// As it was given.
+    pub whole: Arc<Trenches>,
+    pub model: Model,
+    pub costs: Vec<f64>,
+    /// A usual edge's cost, which is about what a dual is likely to be.
+    pub typical: f64,
     /// Each enters the LP when it is violated.
     pub(super) pool: Vec<Row>,
-    arc_weight: f64,
+    /// For each column, whether it says something of the core.
+    pub is_of_core: Vec<bool>,
+    /// Columns that are near on the map have near ranks.
+    pub(super) ranks: Vec<u32>,
 }
 
 impl Program {
-    pub fn new(map: Arc<Trenches>) -> Self {
-        let column = |(cost, values): (u64, std::ops::RangeInclusive<u8>)| {
-            (cost as f64, [*values.start(), *values.end()])
-        };
-        let (costs, limits): (Vec<_>, Vec<_>) = proof::rings::columns(&map).map(column).unzip();
-        let of_vertices =
-            (0..map.points().len() as u32).filter(|&vertex| vertex != map.root()).flat_map(|vertex| {
-                let degree =
-                    (!map.point(vertex).is_group).then(|| RingRow::Core { sink: vertex, set: vec![vertex] });
-                let onward = (map.point(vertex).absence == Some(0)).then_some(RingRow::Onward(vertex));
-                [RingRow::Fed(vertex), RingRow::Once(vertex)].into_iter().chain(degree).chain(onward)
-            });
-        let of_arcs =
-            (0..2 * map.edges().len() as u32).flat_map(|arc| [RingRow::Held(arc), RingRow::Used(arc)]);
-        let rows = of_vertices
-            .chain(of_arcs)
-            .map(|row| proof::rings::pass(&map, row).expect("a vertex's or an arc's row is valid"));
-        let may_bind = |row: &proof::rings::PassedRow| {
-            let least = |&(column, factor): &(u32, i32)| {
-                factor * i32::from(limits[column as usize][usize::from(factor < 0)])
-            };
-            row.terms().iter().map(least).sum::<i32>() < row.least()
-        };
-        let pool = rows.filter(may_bind).map(|row| Row::new(row, 0.0)).collect();
-        Self { map, costs, limits, pool, arc_weight: 0.01 }
+    pub fn new(whole: Arc<Trenches>) -> Self {
+        let model = Model::new(&whole);
+        let (map, costs) = (model.map(), Vec::from_iter(model.columns().iter().map(|own| own.cost as f64)));
+        let (mut is_of_core, mut ranks) = (vec![false; costs.len()], vec![0; costs.len()]);
+        let (mut order, mut is_seen, mut rows) =
+            (vec![map.root()], vec![false; map.points().len()], Vec::new());
+        is_seen[map.root() as usize] = true;
+        for rank in 0.. {
+            // What the root does not lead to still forgoes its prize.
+            if rank as usize == order.len() {
+                order.extend((0..is_seen.len() as u32).filter(|&own| !is_seen[own as usize]));
+                is_seen.fill(true);
+            }
+            let Some(&vertex) = order.get(rank as usize) else { break };
+            let (point, arcs) = (map.point(vertex), map.arcs_from(vertex));
+            let others = arcs.iter().map(|&arc| map.head(arc));
+            order.extend(others.filter(|&own| !std::mem::replace(&mut is_seen[own as usize], true)));
+            for column in arcs.iter().map(|arc| model.core_edge(arc / 2)).chain([model.core_vertex(vertex)]) {
+                (is_of_core[column as usize], ranks[column as usize]) = (true, rank);
+            }
+            for column in arcs.iter().map(|&arc| model.tree_arc(arc)).chain([model.left_out(vertex)]) {
+                ranks[column as usize] = rank;
+            }
+            if vertex != map.root() {
+                rows.extend([
+                    RingRow::Once(vertex),
+                    if point.is_idle() { RingRow::Onward } else { RingRow::Fed }(vertex),
+                ]);
+                rows.extend((!point.is_group).then(|| RingRow::Core { sink: vertex, set: vec![vertex] }));
+            }
+            rows.extend(arcs.iter().flat_map(|&arc| [RingRow::Held(arc), RingRow::Used(arc)]));
+        }
+        let passed =
+            rows.into_iter().map(|row| proof::rings::pass(&model, row).expect("a local row is valid"));
+        let may_bind =
+            |row: &PassedRow| row.terms().iter().map(|term| term.1.min(0)).sum::<i32>() < row.least();
+        let mut keys = FxHashSet::default();
+        let pool = passed
+            .filter(may_bind)
+            .map(|row| Row::new(row, 0.0))
+            .filter(|row| keys.insert(row.key))
+            .collect();
+        let mut prices = Vec::from_iter(map.edges().iter().map(|edge| edge.1).filter(|&cost| cost > 0));
+        prices.sort_unstable();
+        // Without the dearest, which may only say that a road is closed.
+        let prices = &prices[..prices.len() - prices.len() / 20];
+        let typical = 1.0 + prices.iter().map(|&cost| cost as f64).sum::<f64>() / prices.len().max(1) as f64;
+        Self { whole, model, typical, costs, pool, is_of_core, ranks }
+    }
+
+    pub fn map(&self) -> &Trenches {
+        self.model.map()
+    }
+
+    /// Whether some sites may hang on trees. Those make an LP several times larger, and far more fractional.
+    pub fn has_trees(&self) -> bool {
+        self.map().has_trees()
     }
 
     pub fn column_count(&self) -> usize {
         self.costs.len()
     }
 
-    /// Whether threads would pay. Only the root has any.
-    pub(super) fn is_large(&self) -> bool {
-        self.costs.len() > ENTRIES_IN_SHARD / 4 && rayon::current_thread_index().is_some()
+    pub(super) fn limits(&self) -> Vec<[u8; 2]> {
+        self.model.columns().iter().map(|own| [own.least, own.most]).collect()
     }
 
-    /// Once the core is decided the trees are nearly whole, so its edges come first.
-    pub(super) fn urgency(&self, column: usize) -> f64 {
-        (self.costs[column] + 1.0)
-            * if column < self.map.core_edge(0) as usize { self.arc_weight } else { 1.0 }
+    /// The same plan, on the whole map.
+    pub fn expanded(&self, layout: &Layout) -> Layout {
+        let mut has = vec![false; self.whole.edges().len()];
+        let edges = layout.edges().into_iter().flat_map(|edge| self.model.chain(edge as usize));
+        edges.for_each(|&edge| has[edge as usize] = true);
+        Layout { has, cost: layout.cost }
+    }
+
+    /// A plan of the whole map, less the dead ends that the condensed one lacks.
+    pub fn condensed(&self, layout: &Layout) -> Option<Layout> {
+        let is_laid = |edge| self.model.chain(edge).iter().all(|&own| layout.has[own as usize]);
+        Layout::new(self.map(), (0..self.map().edges().len()).map(is_laid).collect())
+    }
+
+    pub fn decode(&self, solution: &[u8]) -> Option<Layout> {
+        self.condensed(&Layout::decode(&self.whole, solution)?)
     }
 }

@@ -63,7 +63,7 @@ fn the_checker_takes_exactly_the_plans_that_survive_each_cut() {
 #[test]
 fn a_lattice_is_proved_alike_on_any_number_of_threads() {
     for (seed, share) in seeds(4).zip([1, 5].into_iter().cycle()) {
-        let map = Map::lattice(12, share, seed);
+        let map = Map::lattice(12 + seed as usize % 4, share, seed);
         let costs = [1, 3].map(|threads| {
             let (found, certificate) = certified(&map, threads);
             let (cost, edges) = found.unwrap();
