@@ -106,5 +106,11 @@ fn along_roads_a_protected_site_taps_no_dead_end_that_it_can_do_without() {
     assert!((sum(&cables, "cost") - sum(&sites, "cost_share")).abs() < 1e-6);
 
     desk.run(&format!("{import} --transit")).exits(2);
-    desk.run(&format!("{import} --existing roads.csv")).exits(2);
+
+    // With duct in every road the ring is still needed, and is free.
+    desk.run(&format!("{import} --existing roads.csv")).exits(0);
+    desk.run("solve map.stp --json --geojson plan.geojson").exits(0);
+    let mut ring = features(&desk, "cable");
+    ring.retain(|cable| cable["premises_dark"] == 0);
+    assert!((1.0..1.1).contains(&sum(&ring, "km")) && sum(&ring, "cost") == 0.0, "{ring:?}");
 }

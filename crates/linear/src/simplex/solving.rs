@@ -41,8 +41,7 @@ impl Simplex {
         let (saved, limits, updates) = (self.point.clone(), self.limits[column], self.factors.update_count());
         (self.limits[column], self.point.places[at].limits) = ([value; 2], [value; 2]);
         let mut outcomes = (0..most_pivots).map(|_| self.pivot(cutoff / self.scale));
-        let is_cut_off =
-            outcomes.find(|own| *own != Outcome::Moved) == Some(Outcome::Ended(Status::CutOff));
+        let is_cut_off = outcomes.find(|own| *own != Outcome::Moved) == Some(Outcome::Ended(Status::CutOff));
         let objective = if is_cut_off { cutoff } else { self.objective().min(cutoff) };
         (self.point, self.limits[column]) = (saved, limits);
         self.factors.undo_to(updates);

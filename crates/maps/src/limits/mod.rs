@@ -1,5 +1,6 @@
 //! The planning rules, which are put on a finished draft: a longest route, and protected sites.
 
+mod ducts;
 mod lookup;
 mod protection;
 mod routes;
@@ -27,9 +28,10 @@ pub fn impose(draft: &mut Draft, limit: Option<Limit>) -> Result<Vec<String>, Im
 /// Gives the sites the terms that the user stated, so that the draft can be changed. Returns the limit that it had.
 pub fn lift(draft: &mut Draft) -> Result<Option<Limit>, ImportError> {
     let limit = routes::lift(draft)?;
+    ducts::mend(draft);
     draft.legend.retain(|entry| match entry {
         Entry::Note(note) => !routes::NOTES.iter().chain(&protection::NOTES).any(|own| note.starts_with(own)),
-        _ => !matches!(entry, Entry::MaxRoute(_) | Entry::TooFar(..) | Entry::Exposed(_)),
+        _ => !matches!(entry, Entry::MaxRoute(_) | Entry::TooFar(..) | Entry::Exposed(_) | Entry::Severed(_)),
     });
     Ok(limit)
 }

@@ -1,13 +1,13 @@
 //! Protected sites. In a file each edge is a trench of its own, and a bridge of the map is exempt. This makes that true
 //! of the ground, and finds the sites that lie behind such a bridge.
 
+use super::ducts;
 use super::lookup::{bends, count_sites};
 use crate::hashing::HashMap;
 use crate::join::TOUCH_METRES;
 use crate::model::draft::Draft;
-use crate::model::legend::{Entry, Stretch};
+use crate::model::legend::Entry;
 use crate::model::tips;
-use crate::price::role::Role;
 use crate::read::site::Demand;
 use crate::{ImportError, earth};
 use proof::rings::{Point, Trenches};
@@ -15,17 +15,21 @@ use std::collections::BTreeSet;
 
 const RULE: &str = "Protected sites, which have two routes that share no trench";
 const EXPOSED: &str = "Of those, the sites that lie behind the only way in, and are protected up to it";
+const SHARED: &str =
+    "Road or duct that shares a trench with a cheaper line, and so carries no ring of its own";
 /// How its notes begin.
-pub const NOTES: [&str; 2] = [RULE, EXPOSED];
+pub const NOTES: [&str; 3] = [RULE, EXPOSED, SHARED];
 
 pub fn impose(draft: &mut Draft) -> Result<Vec<String>, ImportError> {
     if let Some(other) = unsupported(draft) {
         return Err(ImportError(format!("`protect` cannot yet be combined with {other}")));
     }
+    let mut shared_metres = 0.0;
     if draft.recipe().is_none() {
         draft.remove_edges(&twins(draft));
     } else {
         seats(draft).into_iter().for_each(|ends| draft.add_edge(ends, 0));
+        shared_metres = ducts::sever(draft, &trenches(draft)?)?;
     }
     let (exposed, side_drops) = bridges(draft)?;
     draft.remove_edges(&side_drops);
@@ -34,17 +38,14 @@ pub fn impose(draft: &mut Draft) -> Result<Vec<String>, ImportError> {
     let rule = format!("{RULE}: {}.", count_sites(draft, &sites));
     let gave_way = (!exposed.is_empty()).then(|| format!("{EXPOSED}: {}.", count_sites(draft, &exposed)));
     draft.legend.push(Entry::Exposed(exposed.into_iter().map(|site| site as u32 + 1).collect()));
-    Ok([rule].into_iter().chain(gave_way).collect())
+    let shared = (shared_metres > 0.0).then(|| format!("{SHARED}: {:.2} km.", shared_metres / 1e3));
+    Ok([rule].into_iter().chain(gave_way).chain(shared).collect())
 }
 
 fn unsupported(draft: &Draft) -> Option<&'static str> {
-    let is_built =
-        |entry: &Entry| matches!(entry, Entry::Stretch(Stretch(_, Role::Existing | Role::ExistingDrop, ..)));
     match draft.recipe().map(|recipe| recipe.rules) {
         Some(rules) if rules.reach.is_some() => Some("--reach"),
         Some(rules) if rules.transit => Some("--transit"),
-        // A duct and its road would pass for two trenches.
-        Some(_) if draft.legend.iter().any(is_built) => Some("--existing along roads"),
         _ => None,
     }
 }
@@ -83,9 +84,7 @@ fn twins(draft: &Draft) -> BTreeSet<usize> {
     &twins - &forced
 }
 
-/// The protected sites that one cut of the map parts from the rest, in order. Also the drops that would put a site
-/// behind a bridge which another of its drops is not behind.
-fn bridges(draft: &Draft) -> Result<(Vec<usize>, BTreeSet<usize>), ImportError> {
+fn trenches(draft: &Draft) -> Result<Trenches, ImportError> {
     let point = |vertex: usize| Point {
         absence: (draft.demands.get(&vertex) != Some(&Demand::Required)).then_some(0),
         is_group: draft.groups.contains(&vertex),
@@ -93,11 +92,16 @@ fn bridges(draft: &Draft) -> Result<(Vec<usize>, BTreeSet<usize>), ImportError> 
     };
     let edges = draft.edges.iter().map(|edge| (edge.ends.map(|end| end as u32), 0)).collect();
     let roots = Vec::from_iter(draft.those(&Demand::Root).map(|root| root as u32));
-    let map =
-        Trenches::new(edges, (0..draft.positions.len()).map(point).collect(), &roots).map_err(|_| {
-            let or = if draft.recipe().is_some() { "" } else { ", or a protected town that must be served" };
-            ImportError(format!("`protect` needs an exchange{or}: give a site `source` 1"))
-        })?;
+    Trenches::new(edges, (0..draft.positions.len()).map(point).collect(), &roots).map_err(|_| {
+        let or = if draft.recipe().is_some() { "" } else { ", or a protected town that must be served" };
+        ImportError(format!("`protect` needs an exchange{or}: give a site `source` 1"))
+    })
+}
+
+/// The protected sites that one cut of the map parts from the rest, in order. Also the drops that would put a site
+/// behind a bridge which another of its drops is not behind.
+fn bridges(draft: &Draft) -> Result<(Vec<usize>, BTreeSet<usize>), ImportError> {
+    let map = trenches(draft)?;
     let (walk, tips) = (map.walk([map.root()], |edge| !map.is_drop(edge)), tips::all(draft));
     // For each vertex, the far end of the last bridge before it. A drop that several sites share is none.
     let mut gates = vec![None; draft.positions.len()];

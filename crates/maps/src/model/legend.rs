@@ -67,6 +67,8 @@ pub enum Entry {
     TooFar(u32, Fate),
     /// The vertices of the protected sites that lie behind a bridge of the map.
     Exposed(Vec<u32>),
+    /// Vertices at which a line ends so that no ring has two lines of one trench, each with the vertex that it stands for.
+    Severed(Vec<[u32; 2]>),
 }
 
 impl Entry {

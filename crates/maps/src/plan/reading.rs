@@ -225,6 +225,7 @@ impl Atlas {
             | Entry::Trend(_)
             | Entry::NewRules
             | Entry::Anchor(_)
+            | Entry::Severed(_)
             | Entry::MaxRoute(_) => {}
         }
     }

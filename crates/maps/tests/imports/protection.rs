@@ -58,6 +58,41 @@ fn a_site_beside_a_ring_road_takes_no_drop_to_a_dead_end() {
     assert_eq!((metres(site), &site["exposed"]), ([480.0, 790.0], &Value::Null));
 }
 
+/// The exchange stands on the ring road, and the site is 20 m off its far corner.
+fn with_ducts(ducts: &[&[[f64; 2]]]) -> Solved {
+    let ring = [[0.0, 0.0], [300.0, 0.0], [300.0, 300.0], [0.0, 300.0], [0.0, 0.0]];
+    let sites =
+        layer([point([0.0, 100.0], json!({"source": 1})), point([320.0, 0.0], json!({"protect": 1}))]);
+    Town { roads: lines(&[&ring]), sites, existing: Some(lines(ducts)), ..Town::default() }.plan()
+}
+
+#[test]
+fn a_duct_along_a_road_is_no_second_route() {
+    // Were the road beside it one, the ring would need none of the three other sides.
+    let on_it = with_ducts(&[&[[0.0, 100.0], [0.0, 0.0], [300.0, 0.0]]]);
+    on_it.assert_costs(820.0);
+    assert!(gridwise_maps::notes(on_it.file.as_bytes()).iter().any(|note| note.ends_with("own: 0.40 km.")));
+    let [_, site] = on_it.those("kind", "site")[..] else { panic!() };
+    assert_eq!((metres(site), &site["exposed"]), ([420.0, 820.0], &Value::Null));
+
+    // Each of these is 3 m from the road, and takes a link at either end.
+    let (north, south) = ([[50.0, 3.0], [150.0, 3.0], [250.0, 3.0]], [[50.0, -3.0], [250.0, -3.0]]);
+    with_ducts(&[&north]).assert_costs(1026.0);
+    with_ducts(&[&north, &south]).assert_costs(1026.0);
+}
+
+#[test]
+fn a_duct_across_country_is_a_second_route() {
+    with_ducts(&[&[[0.0, 100.0], [150.0, 150.0], [300.0, 0.0]]]).assert_costs(420.0);
+}
+
+#[test]
+fn a_variant_has_the_road_back_where_the_duct_is_banned() {
+    let plan = with_ducts(&[&[[50.0, 3.0], [250.0, 3.0]]]);
+    let [longitude, latitude] = degrees([150.0, 3.0]);
+    plan.what_if(json!({"ban": [format!("{latitude},{longitude}")]})).assert_costs(1220.0);
+}
+
 #[test]
 fn a_rule_that_does_not_go_with_it_is_refused_by_name() {
     let (town, rules) = (ring_road(), Rules::default());
@@ -65,7 +100,6 @@ fn a_rule_that_does_not_go_with_it_is_refused_by_name() {
         (Town { max_route: Some(5e3), ..town.clone() }, "--max-route"),
         (Town { rules: Rules { reach: Some(20.0), ..rules }, ..town.clone() }, "--reach"),
         (Town { rules: Rules { transit: true, ..rules }, ..town.clone() }, "--transit"),
-        (Town { existing: Some(lines(&[&[[0.0, 0.0], [300.0, 0.0]]])), ..town }, "--existing"),
     ] {
         assert!(town.fault().contains(name), "{name}");
     }

@@ -86,7 +86,10 @@ fn a_tree_that_hangs_on_a_ring_is_not_asked_for_two_routes() {
     let points = (0..7).map(|vertex| site(vertex < 3)).collect();
     let map = Trenches::new(edges.map(|ends| (ends, 1)).into(), points, &[0]).unwrap();
     let rest = Vec::from_iter((0..8).map(|edge| edge < 6));
-    let (is_inside, is_open) = ([0, 1, 2, 3, 4, 5, 6].map(|own| own % 6 == 0 || own == 5), [0, 1, 2, 3, 4, 5, 6, 7].map(|own| own > 5));
+    let (is_inside, is_open) = (
+        [0, 1, 2, 3, 4, 5, 6].map(|own| own % 6 == 0 || own == 5),
+        [0, 1, 2, 3, 4, 5, 6, 7].map(|own| own > 5),
+    );
     let (small, origins) = contracted(&map, &rest, &is_inside, &is_open);
     assert_eq!(origins, [5, 6, 7]);
     assert_eq!(small.cost_of(&[0, 1]), Ok(1));
