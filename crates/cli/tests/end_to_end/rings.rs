@@ -107,10 +107,11 @@ fn along_roads_a_protected_site_taps_no_dead_end_that_it_can_do_without() {
 
     desk.run(&format!("{import} --transit")).exits(2);
 
-    // With duct in every road the ring is still needed, and is free.
+    // With duct in every road the ring is still needed, and no road is dug for it.
     desk.run(&format!("{import} --existing roads.csv")).exits(0);
     desk.run("solve map.stp --json --geojson plan.geojson").exits(0);
     let mut ring = features(&desk, "cable");
     ring.retain(|cable| cable["premises_dark"] == 0);
-    assert!((1.0..1.1).contains(&sum(&ring, "km")) && sum(&ring, "cost") == 0.0, "{ring:?}");
+    assert!((1.0..1.1).contains(&sum(&ring, "km")), "{ring:?}");
+    assert!(ring.iter().all(|cable| cable["class"] == "existing" || cable["class"] == "drop"), "{ring:?}");
 }
