@@ -19,7 +19,7 @@ pub enum Loaded {
 
 /// Tasks are told apart by their kinds, since whoever runs one has no file.
 pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
-    let run = if task.kind() == Synthetic::TASK { Synthetic::run_task } else { areas::run_task };
+    let run = if task.kind() == Synthetic::TASK { Synthetic::run_task } else { rules::run_task };
     run(task, interrupted)
 }
 

@@ -26,7 +26,7 @@ pub(crate) struct Limits {
 #[derive(Clone, Copy)]
 pub(crate) struct Point {
     pub is_root: bool,
-    is_group: bool,
+    pub is_group: bool,
     /// `FAR - 1` unless it is a site.
     pub limit: u64,
     /// The cost of leaving it out, if that is allowed.
@@ -77,13 +77,15 @@ impl Network {
             ]
         });
         let fingerprint = of_edges.chain(of_points).fold(edges.len() as u64, hash);
-        let arcs = Vec::from_iter(0..2 * edges.len() as u32);
-        let mut network = Self { edges, points, first: Vec::new(), arcs, fingerprint };
-        let mut arcs = std::mem::take(&mut network.arcs);
-        arcs.sort_by_key(|&arc| network.head(arc));
-        let begin = |vertex| arcs.partition_point(|&arc| network.head(arc) < vertex) as u32;
-        network.first = (0..=sites.vertex_count as Vertex).map(begin).collect();
-        network.arcs = arcs;
+        let (mut first, mut arcs) = (vec![0; points.len() + 1], vec![0; 2 * edges.len()]);
+        edges.iter().flat_map(|edge| edge.ends).for_each(|end| first[end as usize] += 1);
+        (1..first.len()).for_each(|vertex| first[vertex] += first[vertex - 1]);
+        for arc in (0..arcs.len()).rev() {
+            let begin = &mut first[edges[arc / 2].ends[1 - arc % 2] as usize];
+            *begin -= 1;
+            arcs[*begin as usize] = arc as u32;
+        }
+        let mut network = Self { edges, points, first, arcs, fingerprint };
         for (vertex, shortest) in network.distances(|_| true).into_iter().enumerate() {
             network.points[vertex].shortest = shortest;
         }
@@ -95,8 +97,10 @@ impl Network {
         let mut stack = Vec::from_iter(0..self.points.len() as Vertex);
         while let Some(vertex) = stack.pop() {
             let Point { is_group: false, only_way: None, .. } = self.point(vertex) else { continue };
-            let ways = Vec::from_iter(self.all_into(vertex).filter(|&arc| self.is_proper(arc)).take(2));
-            if let [only] = ways[..] {
+            let mut ways = self.all_into(vertex).filter(|&arc| self.is_proper(arc));
+            let first_two = [ways.next(), ways.next()];
+            drop(ways);
+            if let [Some(only), None] = first_two {
                 self.points[vertex as usize].only_way = Some(only);
                 stack.push(self.tail(only));
             }
@@ -152,7 +156,7 @@ impl Network {
                 let (next, further) = (self.tail(arc), distance + self.length(arc));
                 if further < distances[next as usize] && further <= self.point(next).limit {
                     distances[next as usize] = further;
-                    heap.push(Reverse((further, next)));
+                    heap.extend((!self.point(next).is_group).then_some(Reverse((further, next))));
                 }
             }
         }

@@ -10,9 +10,9 @@ const FORMAT: u8 = 1;
 #[derive(Serialize, Deserialize)]
 pub struct Blueprint {
     pub best: Solution,
-    /// The plain solver's own plan or draft.
+    /// The plain solver's own plan or draft, unless the rule was seen to bind before it had one.
     #[serde(with = "serde_bytes")]
-    pub relaxed: Vec<u8>,
+    pub relaxed: Option<Vec<u8>>,
     pub stage: Stage,
 }
 
@@ -26,12 +26,18 @@ pub enum Stage {
         lp: SavedLp,
         receipt: (u64, u32),
     },
+    /// A country's LP is too large to travel. Whoever goes on from here has the plan and the bound, and starts it anew.
+    Dividing {
+        receipt: (u64, u32),
+    },
 }
 
 impl Stage {
     pub fn receipt(&self) -> Receipt {
         match *self {
-            Self::Bounding { receipt: (bound, check), .. } => Receipt::from_parts(bound, check),
+            Self::Bounding { receipt: (bound, check), .. } | Self::Dividing { receipt: (bound, check) } => {
+                Receipt::from_parts(bound, check)
+            }
             Self::Relaxing | Self::Settled => Receipt::BLANK,
         }
     }

@@ -13,17 +13,16 @@ use search::{
     Code, Context, Cost, Decision, Expansion, Failure, Fragment, Place, Problem, Receipt, Solution, Trie,
 };
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, LazyLock};
 
 pub struct Tree {
     pub model: Arc<Model>,
     pub checker: Arc<proof::routes::Network>,
-    /// A hint, which every jump starts from.
-    pub root: Lp,
+    /// A hint, which every jump starts from. A draft is opened far more often than it is searched.
+    pub root: LazyLock<Lp, Box<dyn FnOnce() -> Lp + Send>>,
     pub first: Solution,
     pub bound: Cost,
-    pub is_certifying: bool,
 }
 
 impl Problem for Tree {
@@ -177,7 +176,7 @@ impl Node {
             }
             self.lp.work = 0;
             if round > 0 {
-                self.lp.renew_rows(network, seed ^ round, stop);
+                self.lp.renew_cuts(network, seed ^ round, stop);
             }
             self.lp.step(network, NODE_STEPS, cutoff as f64, stop);
             self.work += self.lp.work;
@@ -190,7 +189,7 @@ impl Node {
         let witness = self.lp.audit(&self.tree.model.network, &self.tree.checker, &self.code)?;
         self.receipt = self.receipt.or_higher(witness.receipt);
         let is_closed = witness.receipt.claim() >= cutoff;
-        if is_closed && self.tree.is_certifying {
+        if is_closed && self.tree.model.is_certifying() {
             let finished = Trie::at(&self.code, Trie::finished(1).with_receipt(witness.receipt));
             let bytes =
                 proof::frame::encode(&witness.record()).map_err(|error| Failure(error.to_string()))?;

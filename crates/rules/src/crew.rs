@@ -24,16 +24,6 @@ impl Stop {
     pub fn set(&self) {
         self.0.store(true, Relaxed);
     }
-
-    pub fn set_on_drop(&self) -> impl Drop {
-        struct Guard<'a>(&'a Stop);
-        impl Drop for Guard<'_> {
-            fn drop(&mut self) {
-                self.0.set();
-            }
-        }
-        Guard(self)
-    }
 }
 
 pub struct Crew(rayon::ThreadPool);
@@ -42,6 +32,19 @@ impl Crew {
     pub fn new(threads: usize) -> Result<Self, Failure> {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.max(1)).stack_size(WORKER_STACK_BYTES);
         pool.build().map(Self).map_err(Failure::of_thread)
+    }
+
+    pub fn threads(&self) -> usize {
+        self.0.current_num_threads()
+    }
+
+    pub fn run<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        self.0.install(work)
+    }
+
+    /// It does not wait for it.
+    pub fn start(&self, work: impl FnOnce() + Send + 'static) {
+        self.0.spawn(work);
     }
 
     /// Runs `own` on this thread, and then waits for the crew's work.

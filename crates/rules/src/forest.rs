@@ -1,6 +1,6 @@
 //! A plan: the link that each vertex has chosen. As a solution it is a bitmap of the file's edges.
 
-use crate::network::{FAR, LinkId, Network, Vertex};
+use crate::network::{FAR, LinkId, NONE, Network, Vertex};
 use search::{Cost, Solution};
 use steiner::graph::{EdgeId, TOO_DEAR, capped_sum};
 
@@ -25,19 +25,19 @@ impl Forest {
         for &edge in edges {
             *is_laid.get_mut(edge as usize)? = true;
         }
-        let (mut forest, mut order) = (Self::empty(network), Vec::from_iter(0..network.roots));
-        for index in 0.. {
-            let Some(&vertex) = order.get(index) else { break };
+        let (mut forest, mut stack, mut count) = (Self::empty(network), Vec::from_iter(0..network.roots), 0);
+        while let Some(vertex) = stack.pop() {
             for &link in network.ways_out(vertex).iter().filter(|&&link| is_laid[network.edge(link) as usize])
             {
                 let head = network.link(link).head;
                 if !forest.has(network, head) {
                     forest.chosen[head as usize] = link;
-                    order.push(head);
+                    stack.push(head);
+                    count += 1;
                 }
             }
         }
-        (order.len() == network.roots as usize + edges.len() && forest.keeps_rule(network)).then_some(forest)
+        (count == edges.len() && forest.keeps_rule(network)).then_some(forest)
     }
 
     /// `None` if the bytes, which may be anything, are not a solution.
@@ -54,6 +54,12 @@ impl Forest {
         let mut bytes = vec![0; network.file_edges.div_ceil(8)];
         self.laid(network).for_each(|edge| bytes[edge as usize / 8] |= 1 << (edge % 8));
         Solution { cost: self.cost(network), bytes }
+    }
+
+    /// Of a link, but never 0.
+    pub fn mean_cost(&self, network: &Network) -> f64 {
+        let laid = network.vertices().filter(|&vertex| self.has(network, vertex)).count();
+        (self.cost(network) - network.forgone + 1) as f64 / (laid + 1) as f64
     }
 
     /// In the file's order.
@@ -87,10 +93,14 @@ impl Forest {
 
     /// What the roots reach, each after its parent.
     pub fn top_down(&self, network: &Network) -> Vec<Vertex> {
-        let mut order = Vec::from_iter(0..network.roots);
-        for index in 0.. {
-            let Some(&vertex) = order.get(index) else { break };
-            order.extend(self.children(network, vertex));
+        // Depth first, since that keeps to one part of memory.
+        let (mut order, mut stack) = (Vec::from_iter(0..network.roots), Vec::new());
+        for root in 0..network.roots {
+            stack.extend(self.children(network, root));
+            while let Some(vertex) = stack.pop() {
+                order.push(vertex);
+                stack.extend(self.children(network, vertex));
+            }
         }
         order
     }
@@ -108,6 +118,25 @@ impl Forest {
             };
         }
         routes
+    }
+
+    /// Each vertex's root. One that the plan does not have goes with the nearest that it has, or else with the first.
+    pub fn owners(&self, network: &Network) -> Vec<Vertex> {
+        let (mut owners, mut order) = (vec![NONE; self.chosen.len()], self.top_down(network));
+        for &vertex in &order {
+            let tail = network.link(self.chosen[vertex as usize]).tail;
+            owners[vertex as usize] = owners.get(tail as usize).copied().unwrap_or(vertex);
+        }
+        for index in 0.. {
+            let Some(&vertex) = order.get(index) else { break };
+            for head in network.ways_out(vertex).iter().map(|&link| network.link(link).head) {
+                if owners[head as usize] == NONE {
+                    owners[head as usize] = owners[vertex as usize];
+                    order.push(head);
+                }
+            }
+        }
+        owners.into_iter().map(|owner| if owner == NONE { 0 } else { owner }).collect()
     }
 
     pub fn keeps_rule(&self, network: &Network) -> bool {

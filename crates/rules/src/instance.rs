@@ -8,7 +8,7 @@ use crate::model::Model;
 use crate::network::Network;
 use crate::plan::{self, Plan};
 use crate::presolve::Presolver;
-use crate::tuning::BYTES_PER_LINK;
+use crate::tuning::{BYTES_PER_LINK, DISTRICT_LINKS};
 use search::{Cost, Failure, Presolved, Unrounded};
 use std::sync::Arc;
 use steiner::Start;
@@ -25,6 +25,12 @@ pub struct Instance {
 impl Instance {
     /// It can be solved only if the file was parsed to be verified or certified.
     pub fn new(file: Arc<steiner::Instance>) -> Result<Self, Failure> {
+        let wanted = std::env::var("GRIDWISE_TEST_DISTRICTS").ok().and_then(|links| links.parse().ok());
+        Self::with_districts(file, wanted.unwrap_or(DISTRICT_LINKS))
+    }
+
+    /// Of so many links at first, so that a test needs no country.
+    pub fn with_districts(file: Arc<steiner::Instance>, district_links: usize) -> Result<Self, Failure> {
         let routes = file.routes().ok_or_else(|| Failure("the file has no longest route".into()))?;
         let network = Network::new(&file, routes);
         let shortest = network.is_feasible.then(|| Forest::of_shortest_routes(&network));
@@ -49,7 +55,12 @@ impl Instance {
             }
         });
         Ok(Self {
-            model: Arc::new(Model { relaxed: areas::Divisible::new(file.clone()), file, network }),
+            model: Arc::new(Model {
+                relaxed: areas::Divisible::new(file.clone()),
+                file,
+                network,
+                district_links,
+            }),
             first,
             start,
         })
@@ -84,7 +95,7 @@ impl steiner::Ruled for Instance {
     }
 
     fn bytes_to_start(&self) -> u64 {
-        BYTES_PER_LINK * self.model.network.links.len() as u64
+        BYTES_PER_LINK[usize::from(self.model.is_divided())] * self.model.network.links.len() as u64
     }
 }
 
@@ -115,7 +126,7 @@ impl search::Instance for Instance {
     }
 
     fn runner(&self) -> search::tasks::Runner {
-        self.model.relaxed.runner()
+        crate::districts::run_task
     }
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
@@ -124,7 +135,9 @@ impl search::Instance for Instance {
 
     fn without_proof(&self, plan: &[u8]) -> Option<Vec<u8>> {
         let plan = Blueprint::decode(plan).ok()?;
-        Blueprint { relaxed: self.model.relaxed.without_proof(&plan.relaxed)?, ..plan }.encode().ok()
+        Blueprint { relaxed: Some(self.model.relaxed.without_proof(plan.relaxed.as_ref()?)?), ..plan }
+            .encode()
+            .ok()
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {

@@ -2,10 +2,12 @@
 //!
 //! The plain optimum comes first (`relaxation`). It is a bound, and the answer if it keeps the rule. Otherwise annealing
 //! (`heuristic`) and a cut LP with route cuts (`lp`) take turns at the `root`, and a `branch` and cut closes the rest.
+//! A country's root is divided into `districts`, which are tasks.
 
 mod blueprint;
 mod branch;
 mod crew;
+mod districts;
 mod forest;
 mod heuristic;
 mod instance;
@@ -20,6 +22,7 @@ mod row;
 mod separate;
 mod tuning;
 
+pub use districts::run_task;
 pub use instance::Instance;
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::forest::Forest;
 use crate::network::Network;
+use crate::tuning::LEAST_DISTRICTS;
 use search::{Cost, Failure, Instance as _};
 use std::sync::Arc;
 
@@ -10,9 +11,19 @@ pub struct Model {
     /// The same without its rule.
     pub relaxed: areas::Divisible,
     pub network: Network,
+    /// How large its districts are at first, if it has enough for several.
+    pub district_links: usize,
 }
 
 impl Model {
+    pub fn is_divided(&self) -> bool {
+        self.network.roots > 1 && self.network.links.len() > LEAST_DISTRICTS * self.district_links
+    }
+
+    pub fn is_certifying(&self) -> bool {
+        self.file.settings().assurance == steiner::Assurance::Certify
+    }
+
     /// The checker's own reading of the file.
     pub fn checker(&self) -> Result<Arc<proof::routes::Network>, Failure> {
         let reading = self.file.checkers_reading().transpose()?;

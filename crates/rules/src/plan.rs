@@ -3,16 +3,17 @@
 use crate::blueprint::{Blueprint, Stage, foreign};
 use crate::branch::Tree;
 use crate::forest::Forest;
-use crate::lp::Lp;
+use crate::lp::{Lp, SavedLp};
 use crate::model::{Model, rejected};
 use proof::format::{Claim, Record, RouteRecord};
 use search::{Cost, Failure, Instance as _, Problem, Receipt, Solution};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 pub struct Plan {
     model: Arc<Model>,
     checker: Arc<proof::routes::Network>,
-    relaxed: Arc<dyn search::Plan>,
+    /// The plain solver's, if it has settled it.
+    settled: Option<Arc<dyn search::Plan>>,
     best: Solution,
     /// What the checker had passed when the plan was made.
     bound: Cost,
@@ -22,38 +23,40 @@ pub struct Plan {
 impl Plan {
     pub fn open(model: Arc<Model>, bytes: &[u8]) -> Result<Self, Failure> {
         let (Blueprint { best, relaxed, stage }, checker) = (Blueprint::decode(bytes)?, model.checker()?);
-        let (network, relaxed) = (&model.network, model.relaxed.open(&relaxed)?);
+        let (network, relaxed) = (&model.network, relaxed.map(|own| model.relaxed.open(&own)).transpose()?);
         let forest = Forest::decode(network, &best.bytes).filter(|forest| forest.cost(network) == best.cost);
-        let (forest, floor) =
-            (forest.ok_or_else(foreign)?, relaxed.lower_bound(&vec![0; relaxed.parts().len()]));
-        let bound = model.net(floor).max(stage.receipt().bound_at(checker.root()));
-        let lp = match stage {
-            Stage::Settled if relaxed.parts().is_empty() => None,
-            Stage::Settled | Stage::Relaxing => Some(Lp::new(network, &forest)),
-            Stage::Bounding { lp, .. } => Some(Lp::restore(network, lp).ok_or_else(foreign)?),
+        let floor = relaxed.as_ref().map_or(0, |own| own.lower_bound(&vec![0; own.parts().len()]));
+        let (forest, bound) =
+            (forest.ok_or_else(foreign)?, model.net(floor).max(stage.receipt().bound_at(checker.root())));
+        let settled = relaxed.filter(|own| matches!(stage, Stage::Settled) && own.parts().is_empty());
+        let saved = match stage {
+            Stage::Bounding { lp, .. } => Some(Some(lp).filter(|lp| lp.fits(network)).ok_or_else(foreign)?),
+            _ => None,
         };
-        let is_certifying = relaxed.is_certifying();
-        let tree = |root| Tree {
-            model: model.clone(),
-            checker: checker.clone(),
-            root,
-            first: best.clone(),
-            bound,
-            is_certifying,
+        let root_model = model.clone();
+        let root = move || {
+            let network = &root_model.network;
+            Lp::new(
+                network,
+                saved.unwrap_or_else(|| SavedLp::at(network, &forest)),
+                forest.mean_cost(network),
+                &[],
+            )
         };
-        let parts = lp.into_iter().map(|lp| Arc::new(tree(lp)) as _).collect();
-        Ok(Self { model, checker, relaxed, best, bound, parts })
+        let root = LazyLock::new(Box::new(root) as _);
+        let tree = Tree { model: model.clone(), checker: checker.clone(), root, first: best.clone(), bound };
+        let parts = Vec::from_iter(settled.is_none().then(|| Arc::new(tree) as _));
+        Ok(Self { model, checker, settled, best, bound, parts })
     }
 
     fn edges_of(&self, solution: &[u8]) -> Result<Vec<u32>, Failure> {
         let forest = Forest::decode(&self.model.network, solution).ok_or_else(foreign)?;
         Ok(forest.edges(&self.model.network))
     }
+}
 
-    /// Of a plan that it has settled.
-    fn plain_optimum(&self) -> Solution {
-        Solution { cost: self.relaxed.fixed_cost(), bytes: self.relaxed.assemble(&[]) }
-    }
+fn optimum(settled: &dyn search::Plan) -> Solution {
+    Solution { cost: settled.fixed_cost(), bytes: settled.assemble(&[]) }
 }
 
 impl search::Plan for Plan {
@@ -80,9 +83,9 @@ impl search::Plan for Plan {
 
     fn confirm(&self, roots: &[Receipt], solution: &Solution) -> Result<(), Failure> {
         let cost = self.checker.cost_of(&self.edges_of(&solution.bytes)?).map_err(rejected)?;
-        let bound = match roots.first() {
-            Some(receipt) => receipt.bound_at(self.checker.root()),
-            None => self.relaxed.confirm(&[], &self.plain_optimum()).map(|()| self.bound)?,
+        let bound = match &self.settled {
+            Some(plain) => plain.confirm(&[], &optimum(&**plain)).map(|()| self.bound)?,
+            None => roots.first().map_or(0, |receipt| receipt.bound_at(self.checker.root())),
         };
         let why = || {
             format!("the plan costs {cost}, is said to cost {}, and has a bound of {bound}", solution.cost)
@@ -93,17 +96,17 @@ impl search::Plan for Plan {
     }
 
     fn is_certifying(&self) -> bool {
-        self.relaxed.is_certifying()
+        self.model.is_certifying()
     }
 
     fn lacks_proof(&self) -> bool {
-        self.parts.is_empty() && self.relaxed.lacks_proof()
+        self.settled.as_ref().is_some_and(|plain| plain.lacks_proof())
     }
 
     fn preamble(&self, _optima: &[Cost], solution: &[u8]) -> Result<Vec<u8>, Failure> {
-        match self.parts.is_empty() {
-            true => self.relaxed.preamble(&[], &self.plain_optimum().bytes),
-            false => preamble(&self.model, Some(self.edges_of(solution)?)),
+        match &self.settled {
+            Some(plain) => plain.preamble(&[], &optimum(&**plain).bytes),
+            None => preamble(&self.model, Some(self.edges_of(solution)?)),
         }
     }
 }

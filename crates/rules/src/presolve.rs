@@ -1,14 +1,15 @@
-//! Presolve in slices: first the relaxation, and then the root.
+//! Presolve in slices: the relaxation unless the rule surely binds, a country's districts, and then the root.
 
 use crate::blueprint::{Blueprint, Stage, foreign};
 use crate::crew::Crew;
+use crate::districts::{Planner, Progress};
 use crate::forest::Forest;
 use crate::heuristic::{crossover, guide_of_edges};
-use crate::lp::Lp;
+use crate::lp::{Lp, SavedLp};
 use crate::model::Model;
-use crate::relaxation::Relaxation;
+use crate::relaxation::{Relaxation, surely_binds};
 use crate::root::{Root, Shift};
-use crate::tuning::DRAFT_WORK;
+use crate::tuning::{DRAFT_WORK, LEAST_LINKS_TO_LEAVE};
 use search::{Context, Cost, Failure, Instance as _, Presolved, Receipt, Slice};
 use std::sync::Arc;
 
@@ -16,17 +17,21 @@ pub struct Presolver {
     model: Arc<Model>,
     seed: u64,
     best: Forest,
+    relaxed: Relaxed,
     state: State,
 }
 
 enum State {
+    Undecided,
     Relaxing(Relaxation),
-    Bounding(Box<Root>, Relaxed),
+    Dividing(Box<Planner>, Option<Crew>),
+    Bounding(Box<Root>),
 }
 
 /// What the plain solver ended with.
+#[derive(Default)]
 struct Relaxed {
-    plan: Vec<u8>,
+    plan: Option<Vec<u8>>,
     bound: Cost,
     /// Whether that is its proved optimum.
     is_solved: bool,
@@ -34,8 +39,15 @@ struct Relaxed {
 
 impl Presolver {
     pub fn new(model: Arc<Model>, first: Forest, seed: u64) -> Self {
-        let relaxation = Relaxation { presolver: model.relaxed.presolver(seed), tree: None };
-        Self { model, seed, best: first, state: State::Relaxing(relaxation) }
+        Self { model, seed, best: first, relaxed: Relaxed::default(), state: State::Undecided }
+    }
+
+    fn relaxation(&self) -> State {
+        State::Relaxing(Relaxation::new(self.model.relaxed.presolver(self.seed)))
+    }
+
+    fn may_leave_relaxation(&self) -> bool {
+        self.model.is_divided() || self.model.network.links.len() >= LEAST_LINKS_TO_LEAVE
     }
 
     /// Takes what it can from the engine's best solution, and gives back the result.
@@ -50,34 +62,109 @@ impl Presolver {
         }
     }
 
-    fn encode(&self, relaxed: Vec<u8>, stage: Stage) -> Result<Vec<u8>, Failure> {
+    fn encode(&self, relaxed: Option<Vec<u8>>, stage: Stage) -> Result<Vec<u8>, Failure> {
         Blueprint { best: self.best.solution(&self.model.network), relaxed, stage }.encode()
     }
 
-    /// Also returns the edges of its best tree.
-    fn open_relaxed(&self, bytes: Vec<u8>) -> Result<(Relaxed, Option<Vec<u32>>), Failure> {
-        let plan = self.model.relaxed.open(&bytes)?;
+    /// Returns the edges of its best tree.
+    fn open_relaxed(&mut self, bytes: Option<Vec<u8>>) -> Result<Option<Vec<u32>>, Failure> {
+        let Some(plan) = bytes.as_ref().map(|bytes| self.model.relaxed.open(bytes)).transpose()? else {
+            return Ok(None);
+        };
         let trees = Vec::from_iter(plan.parts().iter().map(|part| part.first_solution()));
         let tree = plan.assemble(&Vec::from_iter(trees.iter().map(|tree| &tree.bytes[..])));
         let bound = self.model.net(plan.lower_bound(&vec![0; trees.len()]));
-        Ok((Relaxed { plan: bytes, bound, is_solved: trees.is_empty() }, self.model.file.edge_ids_of(&tree)))
+        self.relaxed = Relaxed { plan: bytes, bound, is_solved: trees.is_empty() };
+        Ok(self.model.file.edge_ids_of(&tree))
     }
 
-    fn begin_root(&mut self, plan: Vec<u8>, context: &mut dyn Context) -> Result<(), Failure> {
-        let ((relaxed, tree), network) = (self.open_relaxed(plan)?, &self.model.network);
-        context.raise_bound(relaxed.bound);
+    fn planner(&self, receipt: Receipt) -> State {
+        State::Dividing(Planner::new(self.model.clone(), self.best.clone(), receipt, self.seed).into(), None)
+    }
+
+    fn root(&self, lp: SavedLp, receipt: Receipt) -> Box<Root> {
+        let lp = Lp::new(&self.model.network, lp, self.best.mean_cost(&self.model.network), &[]);
+        Root::new(lp, self.best.clone(), receipt, self.seed).into()
+    }
+
+    fn leave_relaxation(&mut self, plan: Option<Vec<u8>>, context: &mut dyn Context) -> Result<(), Failure> {
+        let (tree, network) = (self.open_relaxed(plan)?, &self.model.network);
+        context.raise_bound(self.relaxed.bound);
         if let Some(kept) = tree.as_ref().and_then(|edges| Forest::of_edges(network, edges)) {
             self.best = crossover(network, self.best.clone(), kept);
         }
-        let mut root = Root::new(Lp::new(network, &self.best), self.best.clone(), Receipt::BLANK, self.seed);
-        let is_open = self.best.cost(network) > relaxed.bound;
-        root.guide = tree.filter(|_| is_open).map(|edges| guide_of_edges(network, &edges));
-        self.state = State::Bounding(root.into(), relaxed);
+        let cost = self.best.cost(network);
+        self.state = if self.model.is_divided() && cost > self.relaxed.bound {
+            self.planner(Receipt::BLANK)
+        } else {
+            let mut root = self.root(SavedLp::at(network, &self.best), Receipt::BLANK);
+            root.guide =
+                tree.filter(|_| cost > self.relaxed.bound).map(|edges| guide_of_edges(network, &edges));
+            State::Bounding(root)
+        };
+        self.exchange(context);
         Ok(())
     }
 
+    fn relax(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        let may_leave = self.may_leave_relaxation();
+        let State::Relaxing(relaxation) = &mut self.state else { return Ok(Slice::Paused) };
+        let slice = relaxation.run(&self.model, threads, context)?;
+        let is_spent = may_leave && relaxation.is_spent(&self.model);
+        if !matches!(slice, Slice::Paused) {
+            self.exchange(context);
+        }
+        match slice {
+            Slice::Paused => return Ok(Slice::Paused),
+            Slice::Draft(draft) if is_spent => self.leave_relaxation(Some(draft), context)?,
+            Slice::Bookmark(_) if is_spent => self.leave_relaxation(None, context)?,
+            Slice::Draft(draft) => return self.encode(Some(draft), Stage::Relaxing).map(Slice::Draft),
+            Slice::Bookmark(place) => return self.encode(Some(place), Stage::Relaxing).map(Slice::Bookmark),
+            Slice::Done(Presolved::Plan(draft)) if context.interrupted() => {
+                return Ok(Slice::Done(Presolved::Plan(self.encode(Some(draft), Stage::Relaxing)?)));
+            }
+            Slice::Done(Presolved::Plan(plan)) => self.leave_relaxation(Some(plan), context)?,
+            Slice::Done(Presolved::Infeasible) => {
+                return Err(Failure("the file has a plan with its rule, but none without".into()));
+            }
+        }
+        search::Presolver::run(self, threads, context)
+    }
+
+    fn divide(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        let (State::Dividing(planner, crew), network) = (&mut self.state, &self.model.network) else {
+            return Ok(Slice::Paused);
+        };
+        let crew = match crew.take().filter(|crew| crew.threads() == threads.max(1)) {
+            Some(kept) => crew.insert(kept),
+            None => crew.insert(Crew::new(threads)?),
+        };
+        let progress = planner.step(crew, context)?;
+        let is_stopped = context.interrupted() && !context.wants_pause();
+        if is_stopped {
+            planner.show(crew, context)?;
+        } else if matches!(progress, Progress::Working) {
+            return Ok(Slice::Paused);
+        }
+        if planner.plan.cost(network) <= self.best.cost(network) {
+            self.best = planner.plan.clone();
+        } else if !is_stopped {
+            planner.plan = crossover(network, planner.plan.clone(), self.best.clone());
+        }
+        let receipt = planner.receipt;
+        if matches!(progress, Progress::Outgrown) && !is_stopped {
+            let lp = planner.take_lp();
+            self.state = State::Bounding(self.root(lp, receipt));
+        }
+        self.exchange(context);
+        let draft =
+            self.encode(self.relaxed.plan.clone(), Stage::Dividing { receipt: receipt.to_parts() })?;
+        Ok(if is_stopped { Slice::Done(Presolved::Plan(draft)) } else { Slice::Draft(draft) })
+    }
+
     fn bound(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
-        let (State::Bounding(root, relaxed), model) = (&mut self.state, &*self.model) else {
+        self.exchange(context);
+        let (State::Bounding(root), relaxed, model) = (&mut self.state, &self.relaxed, &*self.model) else {
             return Ok(Slice::Paused);
         };
         let threads = threads.max(*context.threads().start());
@@ -95,58 +182,63 @@ impl Presolver {
         if !is_done && root.work() < until {
             return Ok(Slice::Paused);
         }
-        let (plan, stage) = match relaxed.is_solved && self.best.cost(&model.network) <= floor {
-            true => (relaxed.plan.clone(), Stage::Settled),
-            false => (
-                relaxed.plan.clone(),
-                Stage::Bounding { lp: root.lp.save(), receipt: root.receipt.to_parts() },
-            ),
+        let stage = match relaxed.is_solved && self.best.cost(&model.network) <= floor {
+            true => Stage::Settled,
+            false => Stage::Bounding { lp: root.lp.save(), receipt: root.receipt.to_parts() },
         };
-        let bytes = self.encode(plan, stage)?;
+        let bytes = self.encode(self.relaxed.plan.clone(), stage)?;
         Ok(if is_done { Slice::Done(Presolved::Plan(bytes)) } else { Slice::Draft(bytes) })
     }
 }
 
 impl search::Presolver for Presolver {
     fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
-        self.exchange(context);
-        if let State::Relaxing(relaxation) = &mut self.state {
-            let slice = relaxation.run(&self.model, threads, context)?;
-            self.exchange(context);
-            match slice {
-                Slice::Paused => return Ok(Slice::Paused),
-                Slice::Draft(draft) => return self.encode(draft, Stage::Relaxing).map(Slice::Draft),
-                Slice::Bookmark(place) => return self.encode(place, Stage::Relaxing).map(Slice::Bookmark),
-                Slice::Done(Presolved::Plan(draft)) if context.interrupted() => {
-                    return Ok(Slice::Done(Presolved::Plan(self.encode(draft, Stage::Relaxing)?)));
-                }
-                Slice::Done(Presolved::Plan(plan)) => self.begin_root(plan, context)?,
-                Slice::Done(Presolved::Infeasible) => {
-                    return Err(Failure("the file has a plan with its rule, but none without".into()));
-                }
-            }
+        if context.best().is_none() || matches!(self.state, State::Undecided) {
             self.exchange(context);
         }
-        self.bound(threads, context)
+        if matches!(self.state, State::Undecided) {
+            let (model, mut binds) = (&*self.model, false);
+            if self.may_leave_relaxation() {
+                Crew::new(1)?.beside(|| binds = surely_binds(&model.network), || drop(model.checker()));
+            }
+            match binds {
+                true => self.leave_relaxation(None, context)?,
+                false => self.state = self.relaxation(),
+            }
+        }
+        match self.state {
+            State::Undecided | State::Relaxing(_) => self.relax(threads, context),
+            State::Dividing(..) => self.divide(threads, context),
+            State::Bounding(_) => self.bound(threads, context),
+        }
     }
 
     fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
-        let (Blueprint { best, relaxed, stage }, network) = (Blueprint::decode(draft)?, &self.model.network);
-        let (best, receipt) = (Forest::decode(network, &best.bytes).ok_or_else(foreign)?, stage.receipt());
-        self.best = crossover(network, self.best.clone(), best);
+        let (Blueprint { best, relaxed, stage }, model) = (Blueprint::decode(draft)?, self.model.clone());
+        let (network, receipt) = (&model.network, stage.receipt());
+        if best.cost < self.best.cost(network) {
+            self.best = Forest::decode(network, &best.bytes).ok_or_else(foreign)?;
+        }
+        if let (State::Undecided, Stage::Relaxing | Stage::Settled) = (&self.state, &stage) {
+            self.state = self.relaxation();
+        }
         match (&mut self.state, stage) {
-            (State::Relaxing(own), Stage::Relaxing | Stage::Settled) => own.presolver.follow(&relaxed)?,
-            (State::Bounding(own, _), _) if own.receipt.claim() >= receipt.claim() => {}
-            (_, Stage::Bounding { lp, .. }) => {
-                let root = Root::new(
-                    Lp::restore(network, lp).ok_or_else(foreign)?,
-                    self.best.clone(),
-                    receipt,
-                    self.seed,
-                );
-                self.state = State::Bounding(root.into(), self.open_relaxed(relaxed)?.0);
+            (State::Relaxing(own), Stage::Relaxing | Stage::Settled) => {
+                own.presolver.follow(&relaxed.ok_or_else(foreign)?)?
             }
-            (State::Bounding(..), _) => {}
+            (_, Stage::Relaxing | Stage::Settled) => {}
+            (State::Dividing(own, _), Stage::Dividing { .. }) => own.receipt = own.receipt.or_higher(receipt),
+            (State::Bounding(own), Stage::Dividing { .. }) => own.receipt = own.receipt.or_higher(receipt),
+            (State::Bounding(own), _) if own.receipt.claim() >= receipt.claim() => {}
+            (_, Stage::Dividing { .. }) => {
+                self.open_relaxed(relaxed)?;
+                self.state = self.planner(receipt);
+            }
+            (_, Stage::Bounding { lp, .. }) => {
+                self.open_relaxed(relaxed)?;
+                let lp = Some(lp).filter(|lp| lp.fits(network)).ok_or_else(foreign)?;
+                self.state = State::Bounding(self.root(lp, receipt));
+            }
         }
         Ok(())
     }

@@ -2,9 +2,10 @@
 
 use crate::crew::{Crew, Stop};
 use crate::forest::Forest;
-use crate::heuristic::{guide_of_edges, improved, repaired};
+use crate::heuristic::{guide_of_edges, improved, repaired, spanning_forest};
 use crate::model::Model;
-use crate::tuning::QUICK_MOVES;
+use crate::network::{FAR, Network, Vertex};
+use crate::tuning::{NEARLY_PLAIN_OPTIMUM, QUICK_MOVES, SURELY_LATE};
 use search::tasks::Board;
 use search::{Context, Cost, Failure, Presolver, Slice, Solution};
 use std::cell::RefCell;
@@ -14,31 +15,69 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 pub struct Relaxation {
     pub presolver: Box<dyn Presolver>,
-    /// The plain solver's best tree.
-    pub tree: Option<Arc<Solution>>,
+    /// The plain solver's best tree, and its bound.
+    tree: Option<Arc<Solution>>,
+    bound: Cost,
+    /// It is there while that tree breaks the rule.
+    mender: Option<Mender>,
+}
+
+/// Whether the plain optimum is far from keeping the rule, to judge by a spanning forest.
+pub fn surely_binds(network: &Network) -> bool {
+    let routes = spanning_forest(network).routes(network);
+    let is_late = |&site: &Vertex| (network.point(site).limit + 1..FAR).contains(&routes[site as usize].0);
+    network.sites().filter(is_late).count() as f64 > SURELY_LATE * network.sites().count() as f64
 }
 
 impl Relaxation {
-    pub fn run(&mut self, model: &Model, threads: usize, outer: &mut dyn Context) -> Result<Slice, Failure> {
-        let ((trees, to_mend), (done, mended), stop) = (channel(), channel(), Stop::default());
-        Crew::new(threads.div_ceil(4))?.beside(
-            || mend(model, to_mend, done, &stop),
-            || {
-                let mut context = Relaxed { model, outer: outer.into(), tree: &mut self.tree, trees, mended };
-                let _stopping = stop.set_on_drop();
-                self.presolver.run(threads, &mut context)
-            },
-        )
+    pub fn new(presolver: Box<dyn Presolver>) -> Self {
+        Self { presolver, tree: None, bound: 0, mender: None }
+    }
+
+    pub fn run(
+        &mut self,
+        model: &Arc<Model>,
+        threads: usize,
+        outer: &mut dyn Context,
+    ) -> Result<Slice, Failure> {
+        let Self { presolver, tree, bound, mender } = self;
+        presolver.run(threads, &mut Relaxed { model, threads, outer: outer.into(), tree, bound, mender })
+    }
+
+    /// Whether it has little more to gain, and its tree still breaks the rule.
+    pub fn is_spent(&self, model: &Model) -> bool {
+        let Some(tree) = self.tree.as_ref().filter(|_| self.mender.is_some()) else { return false };
+        (tree.cost.saturating_sub(self.bound) as f64) < NEARLY_PLAIN_OPTIMUM * model.net(tree.cost) as f64
+    }
+}
+
+/// It outlasts the plain solver's slices, which may be far shorter than one mending.
+struct Mender {
+    trees: Sender<Vec<u32>>,
+    mended: Receiver<Solution>,
+    stop: Arc<Stop>,
+}
+
+impl Mender {
+    fn new(model: Arc<Model>, threads: usize) -> Result<Self, Failure> {
+        let ((trees, to_mend), (done, mended), stop) = (channel(), channel(), Arc::new(Stop::default()));
+        let own = Self { trees, mended, stop: stop.clone() };
+        // A panic there would end the process, and the root mends the last tree anyway.
+        Crew::new(threads)?
+            .start(move || _ = search::catching(|| mend(&model.network, &to_mend, &done, &stop)));
+        Ok(own)
+    }
+}
+
+impl Drop for Mender {
+    fn drop(&mut self) {
+        self.stop.set();
     }
 }
 
 /// Only ever the latest tree.
-fn mend(model: &Model, trees: Receiver<Vec<u32>>, done: Sender<Solution>, stop: &Stop) {
-    let network = &model.network;
-    while let Ok(edges) = trees.recv() {
-        if stop.is_set() {
-            break;
-        }
+fn mend(network: &Network, trees: &Receiver<Vec<u32>>, done: &Sender<Solution>, stop: &Stop) {
+    for edges in trees.iter().take_while(|_| !stop.is_set()) {
         let guide = guide_of_edges(network, &trees.try_iter().last().unwrap_or(edges));
         let forest = repaired(network, &guide, stop);
         _ = done.send(forest.solution(network));
@@ -49,11 +88,12 @@ fn mend(model: &Model, trees: Receiver<Vec<u32>>, done: Sender<Solution>, stop: 
 
 /// The plain solver's window on the engine.
 struct Relaxed<'a, 'b> {
-    model: &'a Model,
+    model: &'a Arc<Model>,
+    threads: usize,
     outer: RefCell<&'b mut dyn Context>,
     tree: &'a mut Option<Arc<Solution>>,
-    trees: Sender<Vec<u32>>,
-    mended: Receiver<Solution>,
+    bound: &'a mut Cost,
+    mender: &'a mut Option<Mender>,
 }
 
 impl Context for Relaxed<'_, '_> {
@@ -69,18 +109,23 @@ impl Context for Relaxed<'_, '_> {
         let is_news = tree.cost < self.cutoff();
         let Some(edges) = is_news.then(|| self.model.file.edge_ids_of(&tree.bytes)).flatten() else { return };
         *self.tree = Some(Arc::new(tree));
-        match Forest::of_edges(&self.model.network, &edges) {
-            Some(forest) => self.outer.get_mut().offer(forest.solution(&self.model.network)),
-            None => _ = self.trees.send(edges),
+        if let Some(forest) = Forest::of_edges(&self.model.network, &edges) {
+            *self.mender = None;
+            return self.outer.get_mut().offer(forest.solution(&self.model.network));
+        } else if self.mender.is_none() {
+            *self.mender = Mender::new(self.model.clone(), self.threads.div_ceil(4)).ok();
         }
+        self.mender.iter().for_each(|mender| _ = mender.trees.send(edges.clone()));
     }
 
     fn raise_bound(&mut self, bound: Cost) {
+        *self.bound = bound.max(*self.bound);
         self.outer.get_mut().raise_bound(self.model.net(bound));
     }
 
     fn interrupted(&self) -> bool {
-        self.mended.try_iter().for_each(|solution| self.outer.borrow_mut().offer(solution));
+        let mended = self.mender.iter().flat_map(|mender| mender.mended.try_iter());
+        mended.for_each(|solution| self.outer.borrow_mut().offer(solution));
         self.outer.borrow().interrupted()
     }
 

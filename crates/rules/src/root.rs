@@ -7,8 +7,8 @@ use crate::lp::Lp;
 use crate::model::Model;
 use crate::network::Network;
 use crate::tuning::{
-    AUDIT_GAIN, EXCHANGES_IN_WINDOW, FIRST_EPOCH, FIRST_MOVES, FIRST_STEPS, HEURISTIC_SHARE, IDLE_TURNS,
-    LEAST_CLOSING, MOST_MOVES, MOST_STEPS, RIPE, SETTLED, WARM_ROUNDS, WORK_PER_MOVE,
+    AUDIT_GAIN, EXCHANGES_IN_WINDOW, FIRST_EPOCH, FIRST_GUIDE, FIRST_MOVES, HEURISTIC_SHARE, IDLE_TURNS,
+    LEAST_CLOSING, MOST_MOVES, RIPE, SETTLED, WORK_PER_MOVE,
 };
 use search::{Cost, Failure, Receipt};
 use std::sync::mpsc::Sender;
@@ -67,7 +67,8 @@ impl Root {
             }
             let is_settled = self.round(shift)?;
             let (floor, before) = (shift.floor as f64, self.best.cost(network));
-            let is_ripe = self.progress.highest > floor - RIPE * (before as f64 - floor);
+            let is_ripe =
+                self.lp.age >= FIRST_GUIDE && self.progress.highest > floor - RIPE * (before as f64 - floor);
             if is_settled
                 || is_ripe && (self.progress.heuristic_work as f64) < HEURISTIC_SHARE * self.lp.work as f64
             {
@@ -87,11 +88,7 @@ impl Root {
         let (network, lp, progress) = (&model.network, &mut self.lp, &mut self.progress);
         let cost = self.best.cost(network);
         progress.rounds += 1;
-        let added = lp.renew_rows(network, search::mix(self.seed) ^ progress.rounds, stop);
-        lp.step(network, (FIRST_STEPS + 3 * progress.rounds).min(MOST_STEPS) as u32, cost as f64, stop);
-        if progress.rounds > WARM_ROUNDS {
-            lp.cool(progress.rounds as f64 / (progress.rounds + 1) as f64);
-        }
+        let added = lp.round(network, self.seed, cost as f64, stop);
         tracing::debug!(progress.rounds, added, lp.bound, lp.cost, best = cost, "a round of the root");
         progress.highest = progress.highest.max(lp.bound);
         let is_settled = added == 0 && (lp.cost - lp.bound).abs() < SETTLED * (cost as f64 - lp.cost);

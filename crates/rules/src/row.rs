@@ -3,62 +3,41 @@
 use crate::network::{LinkId, NONE, Network, Vertex};
 use serde::{Deserialize, Serialize};
 
+/// Unless the site is left out, its route has one of these links, which are in rising order.
+///
+/// If they leave no route at all, not even a late one, that is the directed cut of Wong (1984).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Row {
-    /// A link is used only if its tail is entered by another edge.
-    Feed(LinkId),
-    /// Unless the site is left out, its route has links whose weights add up to the margin. Links are in rising order.
-    ///
-    /// With a margin of 1 and no route left at all, that is the directed cut of Wong (1984).
-    Cut { site: Vertex, margin: u32, weights: Vec<(LinkId, u32)> },
+pub struct Cut {
+    pub site: Vertex,
+    pub links: Box<[LinkId]>,
 }
 
-impl Row {
-    /// The terms add up to this or more.
-    pub fn least(&self) -> f64 {
-        if matches!(self, Self::Feed(_)) { -1.0 } else { 1.0 }
+impl Cut {
+    pub fn terms(&self, network: &Network) -> impl Iterator<Item = LinkId> + use<'_> {
+        [network.absence(self.site)].into_iter().chain(self.links.iter().copied())
     }
 
-    /// How many terms it has.
-    pub fn size(&self, network: &Network) -> usize {
-        match self {
-            &Self::Feed(link) => 2 + usize::from(network.link(link).reverse != NONE),
-            Self::Cut { weights, .. } => 1 + weights.len(),
-        }
-    }
-
-    #[inline]
-    pub fn for_each_term(&self, network: &Network, mut visit: impl FnMut(LinkId, f64)) {
-        match self {
-            &Self::Feed(id) => {
-                let link = network.link(id);
-                let links = [id, link.reverse, network.absence(link.tail)];
-                links.into_iter().filter(|&own| own != NONE).for_each(|own| visit(own, -1.0));
-            }
-            Self::Cut { site, margin, weights } => {
-                visit(network.absence(*site), 1.0);
-                weights
-                    .iter()
-                    .for_each(|&(link, weight)| visit(link, f64::from(weight) / f64::from(*margin)));
-            }
-        }
+    pub fn size(&self) -> usize {
+        1 + self.links.len()
     }
 
     /// Below 0 if the values break it.
     pub fn slack(&self, network: &Network, values: &[f64]) -> f64 {
-        let mut slack = -self.least();
-        self.for_each_term(network, |link, factor| slack += factor * values[link as usize]);
-        slack
+        self.terms(network).map(|link| values[link as usize]).sum::<f64>() - 1.0
     }
 
     /// Whether it can be used without a panic. Only the checker says whether it holds.
     pub fn fits(&self, network: &Network) -> bool {
-        let is_link = |id: LinkId| network.links.get(id as usize).is_some_and(|link| link.tail != NONE);
-        match self {
-            Self::Feed(link) => is_link(*link),
-            Self::Cut { site, margin, weights } => {
-                network.vertices().contains(site) && *margin > 0 && weights.iter().all(|own| is_link(own.0))
-            }
-        }
+        let is_link = |id: &LinkId| network.links.get(*id as usize).is_some_and(|link| link.tail != NONE);
+        network.vertices().contains(&self.site) && self.links.iter().all(is_link)
     }
+}
+
+/// A *feed*: a link is used only if its tail is entered by another edge. So a plan has at most one of these. An absence
+/// has none, and nor has a link from a root.
+pub fn feed(network: &Network, id: LinkId) -> impl Iterator<Item = LinkId> + use<> {
+    let link = network.link(id);
+    let is_fed = network.vertices().contains(&link.tail);
+    let terms = if is_fed { [id, link.reverse, network.absence(link.tail)] } else { [NONE; 3] };
+    terms.into_iter().filter(|&own| own != NONE)
 }

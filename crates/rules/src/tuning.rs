@@ -1,6 +1,7 @@
 //! Every constant that was tuned, with its reason. `journal/longest-route.md` has the figures.
 
 use std::ops::Range;
+use std::time::Duration;
 
 // Grafting
 
@@ -38,7 +39,7 @@ pub const NESTED_CUTS: usize = 8;
 pub const NESTED_ROUTE_CUTS: usize = 3;
 /// A directed cut must be broken by about so much: at first, and at the least.
 pub const TOLERANCES: (f64, f64) = (0.1, 0.005);
-/// That is halved after a round that adds no more than this share to the rows.
+/// That is halved after a round that adds no more than this share of the links to the rows.
 pub const FEW_NEW_ROWS: f64 = 0.002;
 /// A row with more terms is long. It is added only if a share of its links is in few of the round's other long rows.
 pub const SHORT_ROW: usize = 12;
@@ -50,14 +51,12 @@ pub const MOST_PATHS: usize = 100;
 pub const SITES_IN_BATCH: usize = 512;
 /// Routes are measured along the links that are used more than each of these.
 pub const THRESHOLDS: [f64; 4] = [0.5, 0.25, 0.1, 0.02];
+/// In a round, for each link. It is about half of what the round's steps take.
+pub const ROUTE_WORK: u64 = 100;
 /// For each threshold and exchange, in a round.
 pub const LATE_SITES: usize = 10;
 /// A link that is used less is idle.
 pub const SUPPORT: f64 = 0.01;
-/// Cuts with a wide margin, for a site that has no plain one.
-pub const WEIGHTED_TRIES: usize = 2;
-/// Their margins, as powers of two times the limit.
-pub const MARGINS: Range<f64> = -6.0..-1.0;
 /// A site is tried until it has failed this often.
 pub const MOST_HITS: u32 = 5;
 
@@ -67,22 +66,18 @@ pub const MOST_HITS: u32 = 5;
 pub const NEARLY_TIGHT: f64 = 0.02;
 /// A short row and a long one are dropped after so many rounds of that. Sooner, the same cuts come back for ever.
 pub const IDLE_ROUNDS: [u8; 2] = [3, 8];
-/// In mean costs of a link of the plan. The duals of route cuts must grow to hundreds of those.
-pub const FIRST_BALANCE: f64 = 6.0;
-/// Less work than this is not worth another thread's waking.
-pub const LEAST_SHARD: u32 = 1 << 14;
-/// A shard's columns should stay in the nearest caches through its passes.
-pub const MOST_SHARD: u32 = 1 << 15;
-/// So many neighbouring vertices, and their rows, are sorted by size.
-pub const RUN: usize = 1 << 10;
+/// In mean costs of a link of the plan, over the LP's age. The duals of route cuts must grow to hundreds of those.
+pub const BALANCE: f64 = 12.0;
+/// A round has few steps at first, since its rows are far from enough.
+pub const FIRST_STEPS: u32 = 200;
+pub const MOST_STEPS: u32 = 400;
+/// Fewer columns than this are not worth another thread's waking.
+pub const LEAST_SHARD: usize = 1 << 13;
 
 // The root
 
-/// A round has few steps at first, since its rows are far from enough.
-pub const FIRST_STEPS: u64 = 200;
-pub const MOST_STEPS: u64 = 400;
-/// After so many rounds the balance begins to fall.
-pub const WARM_ROUNDS: u64 = 12;
+/// A younger LP is no guide.
+pub const FIRST_GUIDE: u32 = 4;
 /// Until its bound is within this share of the gap of the plain optimum, the LP is a worse guide than that.
 pub const RIPE: f64 = 0.1;
 /// The checker sees the duals once they would close this share of the gap.
@@ -105,8 +100,43 @@ pub const SETTLED: f64 = 0.03;
 pub const IDLE_TURNS: u32 = 2;
 /// The least and the most work between drafts, for each thread: about 5 and 30 seconds.
 pub const DRAFT_WORK: [u64; 2] = [1 << 30, 6 << 30];
-/// The network, the LP with its rows, and a few plans.
-pub const BYTES_PER_LINK: u64 = 400;
+/// The network, the LP with its rows, and a few plans: of a whole root, and of the planner of districts.
+pub const BYTES_PER_LINK: [u64; 2] = [400, 100];
+
+// The plain solver
+
+/// On a map with fewer links it takes next to no time, and its bound and its tree are worth having.
+pub const LEAST_LINKS_TO_LEAVE: usize = 300_000;
+/// With this share of the sites late in a spanning forest, the plain optimum will not keep the rule.
+pub const SURELY_LATE: f64 = 0.02;
+/// Nor will it if a tree that is this near to it does not.
+pub const NEARLY_PLAIN_OPTIMUM: f64 = 0.0002;
+
+// Districts
+
+/// About 35,000 premises. Smaller ones lose more at their borders, and larger ones leave threads idle.
+pub const DISTRICT_LINKS: usize = 400_000;
+/// A map that has no more is solved whole.
+pub const LEAST_DISTRICTS: usize = 5;
+/// They double after a pass that closes less than this share of the gap, and until they are so many times as large.
+pub const LEAST_PASS_CLOSING: f64 = 0.15;
+pub const MOST_DISTRICT_GROWTH: usize = 16;
+/// A link across a border of the last pass counts for so many, and two trees may be so many times too large for its sake.
+pub const STALE_WEIGHT: f64 = 8.0;
+pub const STALE_ROOM: usize = 2;
+/// In the first pass, and in the second.
+pub const DISTRICT_ROUNDS: (u32, u32) = (7, 5);
+/// The age that an LP is given for the second pass. Its duals have far to go where the borders were.
+pub const WARM_AGE: u32 = 4;
+/// In the first pass, for each link in focus.
+pub const DISTRICT_MOVES: u64 = 50;
+/// A district with this share of the whole map's relative gap has done enough, and its LP once it moves by this share of that.
+pub const DISTRICT_GAPS: f64 = 0.15;
+pub const DISTRICT_REST: f64 = 0.5;
+/// Of a round, on one thread.
+pub const TIME_PER_LINK: Duration = Duration::from_micros(4);
+/// Within a pass the planner waits so many times as long as it takes to show a plan and a bound.
+pub const SHOWING_PAUSE: u32 = 5;
 
 // The search
 

@@ -4,6 +4,7 @@
 
 mod bound;
 mod cut;
+pub mod excerpt;
 
 pub use crate::network::Network;
 pub use bound::{bound, receipt};

@@ -2,7 +2,7 @@
 
 use super::rounding::share;
 use crate::forest::Forest;
-use crate::network::{FAR, LinkId, NONE, Network, Vertex};
+use crate::network::{LinkId, NONE, Network, Vertex};
 use crate::tuning::{DISPUTED, EXCHANGES_IN_WINDOW, FOCUS_HOPS};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -23,7 +23,7 @@ pub fn draw(
     guide: &[f64],
     random: &mut impl Rng,
 ) -> (Vec<u32>, Vec<Window>) {
-    let owners = owners(network, forest);
+    let owners = forest.owners(network);
     let names = gather(network, &owners, random);
     let places = Vec::from_iter(owners.iter().map(|&root| names[root as usize]));
     let is_near = near_disputes(network, forest, guide, random.random_range(FOCUS_HOPS));
@@ -43,24 +43,6 @@ pub fn draw(
     windows.retain(|window| !window.focus.is_empty());
     windows.sort_by_key(|window| Reverse(window.focus.len()));
     (places, windows)
-}
-
-/// Each vertex's root. One that the plan does not have goes with the nearest that it has.
-fn owners(network: &Network, forest: &Forest) -> Vec<Vertex> {
-    let mut owners = Vec::from_iter(
-        forest.routes(network).iter().map(|&(route, root)| if route < FAR { root } else { NONE }),
-    );
-    let mut order = forest.top_down(network);
-    for index in 0.. {
-        let Some(&vertex) = order.get(index) else { break };
-        for head in network.ways_out(vertex).iter().map(|&link| network.link(link).head) {
-            if owners[head as usize] == NONE {
-                owners[head as usize] = owners[vertex as usize];
-                order.push(head);
-            }
-        }
-    }
-    owners
 }
 
 /// For each root, one root of its window. Those with a longer border are likelier to be together.

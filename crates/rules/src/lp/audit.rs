@@ -2,11 +2,11 @@
 
 use crate::model::rejected;
 use crate::network::Network;
-use crate::row::Row;
+use crate::row::Cut;
 use proof::Checked;
 use proof::format::{Record, RouteCut, RouteNode, RouteRecord};
 use proof::routes::PassedCut;
-use rayon::prelude::*;
+use proof::routes::excerpt::Seal;
 use search::{Decision, Failure, Receipt};
 use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
@@ -15,34 +15,47 @@ use std::sync::{Arc, OnceLock};
 const FINEST_SHIFT: i32 = 26;
 
 /// A cut is checked once, for all the LPs that have it.
-pub(super) struct SharedRow {
-    pub row: Row,
+pub(super) struct SharedCut {
+    pub cut: Cut,
     pub hash: u64,
-    passed: OnceLock<Checked<PassedCut>>,
+    pub seal: Option<Seal>,
+    passed: OnceLock<Box<Checked<PassedCut>>>,
 }
 
-impl SharedRow {
-    pub fn new(row: Row) -> Arc<Self> {
-        Arc::new(Self { hash: rustc_hash::FxBuildHasher.hash_one(&row), row, passed: OnceLock::new() })
+impl SharedCut {
+    pub fn new(cut: Cut, seal: Option<Seal>) -> Arc<Self> {
+        Arc::new(Self { hash: rustc_hash::FxBuildHasher.hash_one(&cut), cut, seal, passed: OnceLock::new() })
     }
 
-    /// Rows in this order read columns that are near each other.
-    pub fn place(&self, network: &Network) -> u32 {
-        match self.row {
-            Row::Feed(link) => link,
-            Row::Cut { site, .. } => network.absence(site),
-        }
+    pub fn passed(&self, network: &Network, checker: &proof::routes::Network) -> &Checked<PassedCut> {
+        self.passed.get_or_init(|| pass(network, checker, &self.cut, self.seal).into())
     }
+}
 
-    fn passed(&self, network: &Network, checker: &proof::routes::Network) -> Option<&Checked<PassedCut>> {
-        let Row::Cut { site, margin, ref weights } = self.row else { return None };
-        Some(self.passed.get_or_init(|| {
-            let mut weights =
-                Vec::from_iter(weights.iter().map(|&(link, weight)| (network.choice(link), weight)));
-            weights.sort_unstable();
-            proof::routes::pass(checker, RouteCut { site: network.in_file(site), margin, weights })
-        }))
+/// One with a seal is not searched again.
+pub fn pass(
+    network: &Network,
+    checker: &proof::routes::Network,
+    cut: &Cut,
+    seal: Option<Seal>,
+) -> Checked<PassedCut> {
+    let mut weights = Vec::from_iter(cut.links.iter().map(|&link| (network.choice(link), 1)));
+    weights.sort_unstable();
+    let cut = RouteCut { site: network.in_file(cut.site), margin: 1, weights };
+    match seal {
+        Some(seal) => seal.open(checker, cut),
+        None => proof::routes::pass(checker, cut),
     }
+}
+
+/// A cut that the checker refuses is a bug. It costs only its share of the bound.
+pub fn unless_refused<T, E: std::fmt::Display>(checked: Result<T, E>) -> Option<T> {
+    checked
+        .inspect_err(|why| {
+            debug_assert!(false, "the checker refused a cut: {why}");
+            tracing::warn!(%why, "the checker refused a cut, which is a bug");
+        })
+        .ok()
 }
 
 /// Duals that the checker has given a receipt for.
@@ -60,34 +73,25 @@ impl Witness<'_> {
     }
 }
 
-/// A cut that the checker refuses is a bug. It costs only its share of the bound.
-pub(super) fn audit<'a>(
-    priced: &[(&'a SharedRow, f64)],
+/// `feeds` has a dual for each link.
+pub fn audit<'a>(
+    (feeds, cuts): (&[f64], Vec<(&'a Checked<PassedCut>, f64)>),
     network: &Network,
     checker: &proof::routes::Network,
     code: &[Decision],
 ) -> Result<Witness<'a>, Failure> {
-    priced.par_iter().with_max_len(64).for_each(|(shared, _)| _ = shared.passed(network, checker));
-    let dearest = priced.iter().map(|own| own.1).fold(1.0, f64::max);
+    let dearest = cuts.iter().map(|own| own.1).chain(feeds.iter().copied()).fold(1.0, f64::max);
     let shift = (62 - dearest.log2().ceil() as i32).clamp(0, FINEST_SHIFT);
-    let literal = |decision: &Decision| (decision.variable(), decision.included());
-    let mut node =
-        RouteNode { code: code.iter().map(literal).collect(), shift: shift as u8, ..RouteNode::default() };
-    let mut cuts = Vec::new();
-    for &(shared, dual) in priced {
-        let price = (dual * f64::from(shift).exp2()).round() as u64;
-        match (&shared.row, shared.passed(network, checker)) {
-            (&Row::Feed(link), _) => node.feeds.push((network.choice(link), price)),
-            (_, Some(Ok(passed))) => {
-                node.cuts.push((cuts.len() as u32, price));
-                cuts.push(passed);
-            }
-            (row, refusal) => {
-                let why = refusal.and_then(|refusal| refusal.as_ref().err());
-                debug_assert!(false, "the checker refused {row:?}: {why:?}");
-                tracing::warn!(?why, "the checker refused a cut, which is a bug");
-            }
-        }
-    }
+    let price = |dual: f64| (dual * f64::from(1 << shift)).round() as u64;
+    let feeds = feeds.iter().zip(0..).filter(|own| *own.0 > 0.0);
+    let cuts =
+        cuts.into_iter().filter_map(|(passed, dual)| Some((unless_refused(passed.as_ref())?, price(dual))));
+    let (cuts, prices): (Vec<_>, Vec<_>) = cuts.unzip();
+    let node = RouteNode {
+        code: code.iter().map(|decision| (decision.variable(), decision.included())).collect(),
+        shift: shift as u8,
+        feeds: feeds.map(|(&dual, link)| (network.choice(link), price(dual))).collect(),
+        cuts: (0..).zip(prices).collect(),
+    };
     Ok(Witness { receipt: proof::routes::receipt(checker, &node, &cuts).map_err(rejected)?, node, cuts })
 }

@@ -1,9 +1,10 @@
 //! Directed cuts between the roots and a site, by maximum flows from the site backwards, with nested cuts
 //! (Koch and Martin 1998). What has passed becomes a source, so most flows are short.
 
+use super::streets::{Streets, View};
 use crate::crew::Stop;
-use crate::network::{LinkId, Network, Vertex};
-use crate::row::Row;
+use crate::network::{LinkId, NONE, Network, Vertex};
+use crate::row::Cut;
 use crate::tuning::{MOST_PATHS, NESTED_CUTS, SITES_IN_BATCH, VIOLATION};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -12,22 +13,25 @@ use rayon::prelude::*;
 
 /// It passes over cuts that are broken by less than about the `tolerance`.
 pub fn separate(
-    network: &Network,
+    (network, streets): (&Network, &Streets),
     values: &[f64],
     tolerance: f64,
     seed: u64,
     stop: &Stop,
-) -> (Vec<Row>, u64) {
+) -> (Vec<Cut>, u64) {
     let is_joined = joined(network, values, tolerance);
     let demand = |site: Vertex| 1.0 - values[network.absence(site) as usize];
-    let mut sites = Vec::from_iter(
-        network.sites().filter(|&site| !is_joined[site as usize] && demand(site) > 2.0 * tolerance),
-    );
-    let batches = sites.par_chunks_mut(SITES_IN_BATCH).with_max_len(1).map(|sites| {
+    let is_wanted = |&vertex: &Vertex| network.point(vertex).is_site() || network.prize(vertex) > 0;
+    let sites = network.vertices().filter(is_wanted);
+    let mut sites =
+        Vec::from_iter(sites.filter(|&site| !is_joined[site as usize] && demand(site) > 2.0 * tolerance));
+    let size = sites.len().div_ceil(rayon::current_num_threads()).max(SITES_IN_BATCH);
+    let flows = || Flows::new(network, View::new(network, streets), values, &is_joined, tolerance);
+    let batches = sites.par_chunks_mut(size).map_init(flows, |flows, sites| {
         sites.shuffle(&mut Pcg64Mcg::seed_from_u64(seed ^ u64::from(sites[0])));
-        let mut flows = Flows::new(network, values, &is_joined, tolerance);
+        flows.batch += 1;
         sites.iter().take_while(|_| !stop.is_set()).for_each(|&site| flows.serve(site, demand(site)));
-        (flows.rows, flows.work)
+        (std::mem::take(&mut flows.rows), std::mem::take(&mut flows.work))
     });
     let (rows, work): (Vec<_>, Vec<_>) = batches.unzip();
     (rows.into_iter().flatten().collect(), work.into_iter().sum())
@@ -45,48 +49,82 @@ fn joined(network: &Network, values: &[f64], tolerance: f64) -> Vec<bool> {
     is_joined
 }
 
+/// What the flows know of a vertex.
+#[derive(Clone, Copy)]
+struct Visit {
+    /// The last search that reached it.
+    mark: u32,
+    /// The link by which that leads towards the site, forwards or against its flow, and the vertex that it leads to.
+    onward: (LinkId, Vertex),
+    /// From this batch on it is no source.
+    source_until: u32,
+    /// Its last entry in [`Flows::carrying`].
+    carrying: u32,
+}
+
 struct Flows<'a> {
     network: &'a Network,
+    view: View<'a>,
     values: &'a [f64],
-    is_joined: &'a [bool],
     tolerance: f64,
-    has_passed: Vec<bool>,
-    /// A link of a cut that was found has 1 less, so that the next cut lies beyond it.
-    flows: Vec<f64>,
-    touched: Vec<LinkId>,
-    marks: Vec<u32>,
+    visits: Vec<Visit>,
+    /// Each link's value less its flow. A link of a cut that was found has 1 more, so that the next cut lies beyond it.
+    room: Vec<f32>,
+    /// The links whose room has changed, each after the one before it that leaves the same vertex.
+    carrying: Vec<(u32, LinkId)>,
     mark: u32,
-    /// The link by which each vertex of a search leads towards the site, forwards or against its flow.
-    onward: Vec<LinkId>,
+    batch: u32,
     reached: Vec<Vertex>,
-    rows: Vec<Row>,
+    rows: Vec<Cut>,
     work: u64,
 }
 
 impl<'a> Flows<'a> {
-    fn new(network: &'a Network, values: &'a [f64], is_joined: &'a [bool], tolerance: f64) -> Self {
-        let count = network.points.len();
-        Self {
-            network,
-            values,
-            is_joined,
-            tolerance,
-            has_passed: vec![false; count],
-            flows: vec![0.0; values.len()],
-            touched: Vec::new(),
-            marks: vec![0; count],
+    fn new(
+        network: &'a Network,
+        view: View<'a>,
+        values: &'a [f64],
+        is_joined: &[bool],
+        tolerance: f64,
+    ) -> Self {
+        let visit = |&is_joined: &bool| Visit {
             mark: 0,
-            onward: vec![0; count],
-            reached: Vec::new(),
-            rows: Vec::new(),
-            work: 0,
+            onward: (0, 0),
+            source_until: if is_joined { u32::MAX } else { 0 },
+            carrying: NONE,
+        };
+        let (visits, room) =
+            (is_joined.iter().map(visit).collect(), values.iter().map(|&own| own as f32).collect());
+        let (carrying, mark, batch, reached, rows, work) = Default::default();
+        Self { network, view, values, tolerance, visits, room, carrying, mark, batch, reached, rows, work }
+    }
+
+    fn is_source(&self, vertex: Vertex) -> bool {
+        self.visits[vertex as usize].source_until > self.batch
+    }
+
+    fn pass(&mut self, vertex: Vertex) {
+        let until = &mut self.visits[vertex as usize].source_until;
+        *until = (self.batch + 1).max(*until);
+    }
+
+    fn flow(&self, link: LinkId) -> f32 {
+        self.values[link as usize] as f32 - self.room[link as usize]
+    }
+
+    fn change_room(&mut self, link: LinkId, by: f32) {
+        if self.flow(link) == 0.0 {
+            let last = &mut self.visits[self.view.stride(link).from as usize].carrying;
+            self.carrying.push((std::mem::replace(last, self.carrying.len() as u32), link));
         }
+        self.room[link as usize] += by;
     }
 
     fn serve(&mut self, site: Vertex, demand: f64) {
-        let (mut lack, mut cuts) = (demand, 0);
+        self.view.move_to(site);
+        let (mut lack, mut cuts, tolerance) = (demand as f32, 0, self.tolerance as f32);
         for _ in 0..MOST_PATHS {
-            if lack < self.tolerance || cuts == NESTED_CUTS || self.has_passed[site as usize] {
+            if lack < tolerance || cuts == NESTED_CUTS || self.is_source(site) {
                 break;
             }
             match self.search(site) {
@@ -95,81 +133,90 @@ impl<'a> Flows<'a> {
                 None => break,
             }
         }
-        for link in self.touched.drain(..) {
-            if std::mem::take(&mut self.flows[link as usize]) > 1.0 - self.tolerance {
-                self.has_passed[self.network.link(link).tail as usize] = true;
+        while let Some((_, link)) = self.carrying.pop() {
+            let from = self.view.stride(link).from;
+            if self.flow(link) > 1.0 - tolerance {
+                self.pass(from);
             }
+            (self.room[link as usize], self.visits[from as usize].carrying) =
+                (self.values[link as usize] as f32, NONE);
         }
         // Or each site of a part that is cut off would search all of it.
-        if cuts > 0 {
-            let feeding = self.network.ways_in(site).filter(|&link| self.values[link as usize] > 0.5);
-            feeding.for_each(|link| self.has_passed[self.network.link(link).tail as usize] = true);
+        for link in self.network.ways_in(site).filter(|&link| cuts > 0 && self.values[link as usize] > 0.5) {
+            self.pass(self.network.link(link).tail);
         }
-        self.has_passed[site as usize] |= demand > 1.0 - self.tolerance;
+        if demand > 1.0 - self.tolerance {
+            self.pass(site);
+        }
     }
 
     /// Breadth first, to a source. With none, `reached` is the site's side of a cut.
     fn search(&mut self, site: Vertex) -> Option<Vertex> {
         // A link with less room is full.
-        let trickle = self.tolerance / 4.0;
+        let trickle = self.tolerance as f32 / 4.0;
         self.mark += 1;
-        self.marks[site as usize] = self.mark;
+        self.visits[site as usize].mark = self.mark;
         self.reached.clear();
         self.reached.push(site);
         for index in 0.. {
             let &vertex = self.reached.get(index)?;
-            let forwards = self
-                .network
-                .ways_in(vertex)
-                .filter(|&link| self.values[link as usize] - self.flows[link as usize] > trickle);
-            let backwards =
-                self.network.ways_out(vertex).iter().filter(|&&link| self.flows[link as usize] > trickle);
-            let steps = (forwards.map(|link| (link, self.network.link(link).tail)))
-                .chain(backwards.map(|&link| (link, self.network.link(link).head)));
-            self.work += 6;
-            for (link, next) in steps {
-                if std::mem::replace(&mut self.marks[next as usize], self.mark) != self.mark {
-                    self.onward[next as usize] = link;
-                    if self.is_joined[next as usize] || self.has_passed[next as usize] {
-                        return Some(next);
-                    }
-                    self.reached.push(next);
+            self.work += 4;
+            for link in self.network.ways_in(vertex) {
+                if self.room[link as usize] > trickle
+                    && let next = self.view.stride(link).from
+                    && self.reach(next, (link, vertex))
+                {
+                    return Some(next);
                 }
+            }
+            let mut entry = self.visits[vertex as usize].carrying;
+            while let Some(&(before, link)) = self.carrying.get(entry as usize) {
+                if self.flow(link) > trickle && self.reach(self.network.link(link).head, (link, vertex)) {
+                    return Some(self.network.link(link).head);
+                }
+                entry = before;
             }
         }
         None
     }
 
-    fn augment(&mut self, source: Vertex, site: Vertex, wanted: f64) -> f64 {
-        let (mut vertex, mut more, first) = (source, wanted, self.touched.len());
+    /// Returns whether it is a source.
+    #[inline]
+    fn reach(&mut self, vertex: Vertex, onward: (LinkId, Vertex)) -> bool {
+        let visit = &mut self.visits[vertex as usize];
+        if visit.mark == self.mark {
+            return false;
+        }
+        (visit.mark, visit.onward) = (self.mark, onward);
+        self.reached.push(vertex);
+        visit.source_until > self.batch
+    }
+
+    fn augment(&mut self, source: Vertex, site: Vertex, wanted: f32) -> f32 {
+        let (mut vertex, mut more) = (source, wanted);
         while vertex != site {
-            let id = self.onward[vertex as usize];
-            let (link, flow) = (self.network.link(id), self.flows[id as usize]);
-            more = more.min(if link.tail == vertex { self.values[id as usize] - flow } else { flow });
-            vertex ^= link.tail ^ link.head;
-            self.touched.push(id);
+            let (link, next) = self.visits[vertex as usize].onward;
+            let is_forwards = self.network.link(link).head == next;
+            (vertex, more) =
+                (next, more.min(if is_forwards { self.room[link as usize] } else { self.flow(link) }));
         }
         vertex = source;
-        for &id in &self.touched[first..] {
-            let link = self.network.link(id);
-            self.flows[id as usize] += if link.tail == vertex { more } else { -more };
-            vertex ^= link.tail ^ link.head;
+        while vertex != site {
+            let (link, next) = self.visits[vertex as usize].onward;
+            self.change_room(link, if self.network.link(link).head == next { -more } else { more });
+            vertex = next;
         }
         more
     }
 
     /// Returns whether the last search's cut is broken.
     fn cut_off(&mut self, site: Vertex) -> bool {
+        let is_outside = |vertex: Vertex| self.visits[vertex as usize].mark != self.mark;
         let entering = self.reached.iter().flat_map(|&vertex| self.network.ways_in(vertex));
-        let entering =
-            entering.filter(|&link| self.marks[self.network.link(link).tail as usize] != self.mark);
-        let mut weights = Vec::from_iter(entering.map(|link| (link, 1)));
-        weights.sort_unstable();
-        for &(link, _) in &weights {
-            self.flows[link as usize] -= 1.0;
-            self.touched.push(link);
-        }
-        let row = Row::Cut { site, margin: 1, weights };
+        let mut links = Box::from_iter(entering.filter(|&link| is_outside(self.view.stride(link).from)));
+        links.sort_unstable();
+        links.iter().for_each(|&link| self.change_room(link, 1.0));
+        let row = Cut { site, links };
         let is_broken = row.slack(self.network, self.values) < -VIOLATION;
         self.rows.extend(is_broken.then_some(row));
         is_broken

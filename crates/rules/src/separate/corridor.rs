@@ -1,8 +1,9 @@
-//! The links that a site's route can use within its limit, and a route cut through them.
+//! The streets that a site's route can use within its limit, and a route cut through them.
 //!
-//! Links are opened one by one. One that would complete too short a route is lengthened until it does not, and what it
-//! gains is its weight. The LP's favourites come first, so the weights fall on links that it hardly uses.
+//! They are opened one by one, and those that would complete a route in time are the cut. The LP's favourites come
+//! first, so the cut falls on links that it hardly uses.
 
+use super::streets::{Stride, View};
 use crate::network::{FAR, LinkId, Network, Vertex};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -14,10 +15,11 @@ const SITE: u32 = 1;
 
 #[derive(Clone, Copy)]
 pub struct Lane {
+    /// Its last.
     pub link: LinkId,
     /// Its tail and its head.
     ends: [u32; 2],
-    length: i64,
+    length: u32,
 }
 
 pub struct Corridor {
@@ -29,15 +31,16 @@ pub struct Corridor {
 
 /// The open lanes that leave each vertex or that enter it, as linked lists, and the shortest ways along them.
 struct Side {
-    last: Vec<u32>,
+    /// For each vertex: its distance, or the least that leads to no route in time if that is less; and its last lane.
+    vertices: Vec<(i64, u32)>,
+    is_reached: Vec<bool>,
     /// The lane before it in its list, its other end and its length.
-    open: Vec<(u32, u32, i64)>,
-    distances: Vec<i64>,
+    open: Vec<[u32; 3]>,
     heap: BinaryHeap<Reverse<(i64, u32)>>,
 }
 
 impl Corridor {
-    pub fn new(network: &Network, site: Vertex, is_wanted: impl Fn(LinkId) -> bool) -> Self {
+    pub fn new(network: &Network, view: &View, site: Vertex, is_wanted: impl Fn(LinkId) -> bool) -> Self {
         let limit = network.point(site).limit;
         let mut numbers = FxHashMap::from_iter([(site, SITE)]);
         let (mut lanes, mut remaining) = (Vec::new(), vec![[0, 0], [0, network.point(site).shortest]]);
@@ -46,90 +49,85 @@ impl Corridor {
             if distance > remaining[head as usize][0] {
                 continue;
             }
-            for id in network.ways_in(vertex).filter(|&id| is_wanted(id)) {
-                let link = network.link(id);
-                let (length, shortest) = (i64::from(link.length), network.point(link.tail).shortest);
-                if shortest + length + distance > limit {
+            for link in network.ways_in(vertex).filter(|&link| is_wanted(link)) {
+                let Stride { from, length } = view.stride(link);
+                let (further, shortest) = (distance + i64::from(length), network.point(from).shortest);
+                if shortest + further > limit {
                     continue;
                 }
                 let mut tail = ROOT;
-                if !network.is_root(link.tail) {
-                    tail = *numbers.entry(link.tail).or_insert_with(|| {
+                if !network.is_root(from) {
+                    tail = *numbers.entry(from).or_insert_with(|| {
                         remaining.push([FAR, shortest]);
                         remaining.len() as u32 - 1
                     });
                 }
-                if distance + length < remaining[tail as usize][0] {
-                    remaining[tail as usize][0] = distance + length;
-                    heap.push(Reverse((distance + length, link.tail, tail)));
+                if further < remaining[tail as usize][0] {
+                    remaining[tail as usize][0] = further;
+                    heap.push(Reverse((further, from, tail)));
                 }
-                lanes.push(Lane { link: id, ends: [tail, head], length });
+                lanes.push(Lane { link, ends: [tail, head], length });
             }
         }
         Self { lanes, limit, remaining }
     }
 
-    /// Opens the lanes in their order. `None` once the values give the weights `most` of the margin.
-    pub fn cut(
-        &self,
-        margin: u32,
-        value: impl Fn(LinkId) -> f64,
-        most: f64,
-        work: &mut u64,
-    ) -> Option<Vec<(LinkId, u32)>> {
-        let (goal, margin) = (self.limit + i64::from(margin), i64::from(margin));
+    /// Opens the lanes in their order. `None` once the cut's values add up to over `most`.
+    pub fn cut(&self, value: impl Fn(LinkId) -> f64, most: f64, work: &mut u64) -> Option<Box<[LinkId]>> {
         let mut sides = [ROOT, SITE].map(|origin| {
-            let mut distances = vec![FAR; self.remaining.len()];
-            distances[origin as usize] = 0;
-            Side {
-                last: vec![u32::MAX; distances.len()],
-                open: Vec::new(),
-                distances,
-                heap: BinaryHeap::new(),
-            }
+            let too_long = |remaining: &[i64; 2]| (self.limit + 1 - remaining[origin as usize], u32::MAX);
+            let vertices = Vec::from_iter(self.remaining.iter().map(too_long));
+            let is_reached = vec![false; vertices.len()];
+            let mut side = Side { vertices, is_reached, open: Vec::new(), heap: BinaryHeap::new() };
+            (side.vertices[origin as usize].0, side.is_reached[origin as usize]) = (0, true);
+            side
         });
-        let (mut weights, mut sum) = (Vec::new(), 0.0);
+        let (mut links, mut sum) = (Vec::new(), 0.0);
         for &Lane { link, ends: [tail, head], length } in &self.lanes {
-            let route = sides[0].distances[tail as usize] + length + sides[1].distances[head as usize];
-            let weight = (goal - route).clamp(0, margin);
-            if weight > 0 {
-                weights.push((link, weight as u32));
-                sum += value(link) * weight as f64 / margin as f64;
-                if sum > most {
-                    return None;
-                }
+            if sides[0].distance(tail) + i64::from(length) + sides[1].distance(head) > self.limit {
+                *work += sides[0].open(tail, head, length) + sides[1].open(head, tail, length);
+                continue;
             }
-            if weight < margin {
-                *work += sides[0].open(tail, head, length + weight, |at| goal - self.remaining[at][0]);
-                *work += sides[1].open(head, tail, length + weight, |at| goal - self.remaining[at][1]);
+            links.push(link);
+            sum += value(link);
+            if sum > most {
+                return None;
             }
         }
-        weights.sort_unstable();
-        Some(weights)
+        links.sort_unstable();
+        Some(links.into())
     }
 }
 
 impl Side {
-    /// A distance that is `too_long` leads to no short route, and is not passed on. Returns the work.
-    fn open(&mut self, from: u32, to: u32, length: i64, too_long: impl Fn(usize) -> i64) -> u64 {
-        self.open.push((self.last[from as usize], to, length));
-        self.last[from as usize] = self.open.len() as u32 - 1;
-        self.heap.push(Reverse((self.distances[from as usize] + length, to)));
+    fn distance(&self, vertex: u32) -> i64 {
+        if self.is_reached[vertex as usize] { self.vertices[vertex as usize].0 } else { FAR }
+    }
+
+    /// Returns the work.
+    fn open(&mut self, from: u32, to: u32, length: u32) -> u64 {
+        let before = std::mem::replace(&mut self.vertices[from as usize].1, self.open.len() as u32);
+        self.open.push([before, to, length]);
+        self.offer(to, self.distance(from) + i64::from(length));
         let mut work = 1;
         while let Some(Reverse((distance, vertex))) = self.heap.pop() {
-            if distance >= self.distances[vertex as usize].min(too_long(vertex as usize)) {
-                continue;
-            }
-            self.distances[vertex as usize] = distance;
-            let mut lane = self.last[vertex as usize];
-            while let Some(&(before, next, length)) = self.open.get(lane as usize) {
-                if distance + length < self.distances[next as usize] {
-                    self.heap.push(Reverse((distance + length, next)));
-                }
+            let (known, mut lane) = self.vertices[vertex as usize];
+            while let Some(&[before, next, length]) =
+                self.open.get(lane as usize).filter(|_| distance == known)
+            {
+                self.offer(next, distance + i64::from(length));
                 lane = before;
             }
             work += 6;
         }
         work
+    }
+
+    #[inline]
+    fn offer(&mut self, vertex: u32, distance: i64) {
+        if distance < self.vertices[vertex as usize].0 {
+            (self.vertices[vertex as usize].0, self.is_reached[vertex as usize]) = (distance, true);
+            self.heap.push(Reverse((distance, vertex)));
+        }
     }
 }

@@ -1,57 +1,53 @@
-//! Finds rows that the LP's values break.
+//! Finds cuts that the LP's values break.
 
 mod connection;
 mod corridor;
 mod routes;
+mod streets;
 
 pub use routes::Hits;
+pub use streets::Streets;
 
 use crate::crew::Stop;
-use crate::network::{LinkId, NONE, Network};
-use crate::row::Row;
-use crate::tuning::{FRESH_SHARE, OVERLAP, SHORT_ROW, VIOLATION};
+use crate::network::Network;
+use crate::row::Cut;
+use crate::tuning::{FRESH_SHARE, OVERLAP, SHORT_ROW};
 use rayon::prelude::*;
 
-/// If the values are whole and no plan, there is at least one. Also returns the work done.
+/// If the values are whole, keep the feeds and are no plan, there is at least one. Also returns the work done.
 pub fn separate(
-    network: &Network,
+    (network, streets): (&Network, &Streets),
     values: &[f64],
     hits: &mut Hits,
     tolerance: f64,
     seed: u64,
     stop: &Stop,
-) -> (Vec<Row>, u64) {
-    let links = (0..network.links.len() as LinkId).into_par_iter().with_min_len(1 << 12);
-    let is_fed =
-        |&link: &LinkId| network.link(link).tail != NONE && !network.is_root(network.link(link).tail);
-    let feeds = links.filter(|&link| values[link as usize] > 0.0).filter(is_fed).map(Row::Feed);
-    let mut rows: Vec<_> = feeds.filter(|row| row.slack(network, values) < -VIOLATION).collect();
+) -> (Vec<Cut>, u64) {
     let ((apart, flows), (late, searches)) = rayon::join(
-        || connection::separate(network, values, tolerance, seed, stop),
-        || routes::separate(network, values, hits, seed, stop),
+        || connection::separate((network, streets), values, tolerance, seed, stop),
+        || routes::separate((network, streets), values, hits, seed, stop),
     );
-    rows.extend(select(network, values, apart));
+    let mut rows = select(network, values, apart);
     rows.extend(select(network, values, late));
     (rows, network.links.len() as u64 + flows + searches)
 }
 
 /// Neighbouring sites give nearly the same long cut, and each costs its length in every step. The deepest come first.
-fn select(network: &Network, values: &[f64], cuts: Vec<Row>) -> Vec<Row> {
-    let depth = |row: Row| (row.slack(network, values) / (row.size(network) as f64).sqrt(), row);
+fn select(network: &Network, values: &[f64], cuts: Vec<Cut>) -> Vec<Cut> {
+    let depth = |row: Cut| (row.slack(network, values) / (row.size() as f64).sqrt(), row);
     let mut cuts: Vec<_> = cuts.into_par_iter().map(depth).collect();
     cuts.par_sort_by(|a, b| a.0.total_cmp(&b.0));
     let mut counts = vec![0u8; values.len()];
-    let is_new = |row: &Row| {
-        if row.size(network) <= SHORT_ROW {
+    let is_new = |row: &Cut| {
+        if row.size() <= SHORT_ROW {
             return true;
         }
         let mut fresh = 0.0;
-        row.for_each_term(network, |link, _| fresh += f64::from(counts[link as usize] < OVERLAP));
-        let is_new = fresh >= FRESH_SHARE * row.size(network) as f64;
+        row.terms(network).for_each(|link| fresh += f64::from(counts[link as usize] < OVERLAP));
+        let is_new = fresh >= FRESH_SHARE * row.size() as f64;
         if is_new {
-            row.for_each_term(network, |link, _| {
-                counts[link as usize] = counts[link as usize].saturating_add(1)
-            });
+            row.terms(network)
+                .for_each(|link| counts[link as usize] = counts[link as usize].saturating_add(1));
         }
         is_new
     };

@@ -1,11 +1,12 @@
 //! Route cuts: chooses the sites that the LP seems to serve too late, and tries a few cuts for each.
 
 use super::corridor::{Corridor, Lane};
+use super::streets::{Streets, View};
 use crate::crew::Stop;
 use crate::network::{FAR, LinkId, NONE, Network, Vertex};
-use crate::row::Row;
+use crate::row::Cut;
 use crate::tuning::{
-    LATE_SITES, MARGINS, MOST_HITS, NESTED_ROUTE_CUTS, ROUTE_VIOLATION, SUPPORT, THRESHOLDS, WEIGHTED_TRIES,
+    LATE_SITES, MOST_HITS, NESTED_ROUTE_CUTS, ROUTE_VIOLATION, ROUTE_WORK, SUPPORT, THRESHOLDS,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -14,44 +15,77 @@ use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-/// The sites that have lately given cuts, and how often. They are tried again.
+/// What one round leaves to the next.
 #[derive(Clone, Default)]
-pub struct Hits(BTreeMap<Vertex, u32>);
+pub struct Hits {
+    /// The sites that have lately given cuts, and how often. They are tried again.
+    sites: BTreeMap<Vertex, u32>,
+    /// The work that each exchange's sites have done beyond their share.
+    debts: Vec<u64>,
+}
 
+/// Exchanges share the work equally. So a village gets many cuts, and a city few: those are dear, and gain little.
 pub fn separate(
-    network: &Network,
+    (network, streets): (&Network, &Streets),
     values: &[f64],
     hits: &mut Hits,
     seed: u64,
     stop: &Stop,
-) -> (Vec<Row>, u64) {
-    let most = LATE_SITES * network.roots as usize;
-    let draw = |site: Vertex, urgency: f64| {
-        (urgency / (search::mix(seed ^ u64::from(site)) % 1000 + 10) as f64, site)
-    };
-    let first = |mut sites: Vec<(f64, Vertex)>| {
-        sites.sort_by(|a, b| b.0.total_cmp(&a.0));
-        sites.into_iter().take(most).map(|(_, site)| site)
-    };
-    let known = |site| f64::from(hits.0.get(&site).copied().unwrap_or(0));
-    let late = THRESHOLDS.par_iter().flat_map_iter(|&threshold| {
-        let late = late_sites(network, values, threshold).into_iter();
-        first(late.map(|(site, lateness)| draw(site, (1.0 + known(site)) * lateness as f64)).collect())
-    });
-    let mut sites: Vec<_> = late.collect();
-    sites.extend(first(hits.0.keys().map(|&site| draw(site, known(site))).collect()));
-    let tries = sites.par_iter().with_max_len(1).enumerate().filter(|_| !stop.is_set());
-    let tries = tries
-        .map(|(index, &site)| (site, find_cuts(network, values, site, search::mix(seed) ^ index as u64)));
-    let (mut rows, mut all_work) = (Vec::new(), (8 * THRESHOLDS.len() * network.points.len()) as u64);
-    for (site, (cuts, work)) in tries.collect::<Vec<_>>() {
-        let count = hits.0.entry(site).or_default();
-        *count = if cuts.is_empty() { count.saturating_sub(1) } else { MOST_HITS.min(*count + 1) };
-        rows.extend(cuts);
-        all_work += work;
+) -> (Vec<Cut>, u64) {
+    let mut queues = candidates(network, values, hits, seed);
+    let budget = ROUTE_WORK * network.links.len() as u64;
+    let (mut rows, mut all_work) = (Vec::new(), 0);
+    hits.debts.resize(queues.len(), 0);
+    while all_work < budget && !stop.is_set() {
+        let waiting = Vec::from_iter((0..queues.len()).filter(|&root| !queues[root].is_empty()));
+        let Some(least) = waiting.iter().map(|&root| hits.debts[root]).min() else { break };
+        let even = least + budget / 4 / waiting.len() as u64;
+        let due = Vec::from_iter(waiting.into_iter().filter(|&root| hits.debts[root] <= even));
+        let mut wave = Vec::new();
+        for &root in &due {
+            let count = rayon::current_num_threads().div_ceil(due.len());
+            wave.extend(std::iter::from_fn(|| Some((root, queues[root].pop()?))).take(count));
+        }
+        let find = |(index, &(_, site)): (usize, &(usize, Vertex))| {
+            find_cuts((network, streets), values, site, search::mix(seed ^ all_work) ^ index as u64)
+        };
+        let found: Vec<_> = wave.par_iter().with_max_len(1).enumerate().map(find).collect();
+        for ((root, site), (cuts, work)) in wave.into_iter().zip(found) {
+            let count = hits.sites.entry(site).or_default();
+            *count = if cuts.is_empty() { count.saturating_sub(1) } else { MOST_HITS.min(*count + 1) };
+            rows.extend(cuts);
+            (all_work, hits.debts[root]) = (all_work + work, hits.debts[root] + work);
+        }
     }
-    hits.0.retain(|_, count| *count > 0);
-    (rows, all_work)
+    let waiting = hits.debts.iter().zip(&queues).filter(|(_, queue)| !queue.is_empty());
+    let paid = waiting.map(|(&debt, _)| debt).min().unwrap_or(u64::MAX);
+    hits.debts.iter_mut().for_each(|debt| *debt = debt.saturating_sub(paid));
+    hits.sites.retain(|_, count| *count > 0);
+    (rows, all_work + (8 * THRESHOLDS.len() * network.points.len()) as u64)
+}
+
+/// For each exchange, some of the sites that are nearest to it, with the most urgent last.
+fn candidates(network: &Network, values: &[f64], hits: &Hits, seed: u64) -> Vec<Vec<Vertex>> {
+    let known = |site| f64::from(hits.sites.get(&site).copied().unwrap_or(0));
+    let late = |&threshold: &f64| {
+        let late = late_sites(network, values, threshold).into_iter();
+        Vec::from_iter(late.map(|(site, lateness)| (site, (1.0 + known(site)) * lateness as f64)))
+    };
+    let mut lists: Vec<_> = THRESHOLDS.par_iter().map(late).collect();
+    lists.push(hits.sites.keys().map(|&site| (site, known(site))).collect());
+    let mut queues = vec![Vec::new(); network.roots as usize];
+    for (mut list, salt) in lists.into_iter().zip(1..) {
+        let luck = |site: Vertex| (search::mix(seed ^ salt << 32 ^ u64::from(site)) % 1000 + 10) as f64;
+        list.sort_by_cached_key(|&(site, urgency)| Reverse((urgency / luck(site)).to_bits()));
+        let mut ranks = vec![0; queues.len()];
+        for (site, _) in list {
+            let root = network.point(site).nearest_root as usize;
+            ranks[root] += 1;
+            queues[root].extend((ranks[root] <= LATE_SITES).then_some((Reverse(ranks[root]), site)));
+        }
+    }
+    queues.iter_mut().for_each(|queue| queue.sort_unstable());
+    queues.into_iter().map(|queue| queue.into_iter().map(|(_, site)| site).collect()).collect()
 }
 
 /// Along the links that are used more than the threshold: the sites that are late, and later than all beyond them.
@@ -60,6 +94,7 @@ fn late_sites(network: &Network, values: &[f64], threshold: f64) -> Vec<(Vertex,
     routes[..network.roots as usize].fill((0, NONE));
     let (mut heap, mut order) =
         (BinaryHeap::from_iter((0..network.roots).map(|root| Reverse((0, root)))), Vec::new());
+    let mut leaves = Vec::new();
     while let Some(Reverse((route, vertex))) = heap.pop() {
         if route > routes[vertex as usize].0 {
             continue;
@@ -69,13 +104,17 @@ fn late_sites(network: &Network, values: &[f64], threshold: f64) -> Vec<(Vertex,
             let link = network.link(id);
             let further = route + i64::from(link.length);
             if further < routes[link.head as usize].0 {
-                routes[link.head as usize] = (further, vertex);
-                heap.push(Reverse((further, link.head)));
+                let (before, _) = std::mem::replace(&mut routes[link.head as usize], (further, vertex));
+                match network.ways_out(link.head) {
+                    [] => leaves.extend((before == FAR).then_some(link.head)),
+                    _ => heap.push(Reverse((further, link.head))),
+                }
             }
         }
     }
     let (mut beyond, mut sites) = (vec![0; routes.len()], Vec::new());
-    for vertex in order.into_iter().rev().filter(|&vertex| !network.is_root(vertex)) {
+    for vertex in leaves.into_iter().chain(order.into_iter().rev()).filter(|&vertex| !network.is_root(vertex))
+    {
         let (route, parent) = routes[vertex as usize];
         let lateness = route - network.point(vertex).limit;
         if lateness > beyond[vertex as usize] {
@@ -86,36 +125,30 @@ fn late_sites(network: &Network, values: &[f64], threshold: f64) -> Vec<(Vertex,
     sites
 }
 
-/// A plain cut if there is one, and then those behind it. Otherwise one with a wide margin.
-fn find_cuts(network: &Network, values: &[f64], site: Vertex, seed: u64) -> (Vec<Row>, u64) {
-    let mut search = Search {
-        network,
-        values,
-        site,
-        raised: FxHashSet::default(),
-        whole: None,
-        random: Pcg64Mcg::seed_from_u64(seed),
-        work: 0,
-    };
+/// A cut if there is one, and then those behind it.
+fn find_cuts(
+    (network, streets): (&Network, &Streets),
+    values: &[f64],
+    site: Vertex,
+    seed: u64,
+) -> (Vec<Cut>, u64) {
+    let (mut view, random) = (View::new(network, streets), Pcg64Mcg::seed_from_u64(seed));
+    view.move_to(site);
+    let mut search =
+        Search { network, view, values, site, raised: FxHashSet::default(), whole: None, random, work: 0 };
     let mut cuts = Vec::new();
     while cuts.len() < NESTED_ROUTE_CUTS
-        && let Some(weights) = search.cut(1)
+        && let Some(links) = search.cut()
     {
-        search.raised.extend(weights.iter().map(|&(link, _)| link));
-        cuts.push(Row::Cut { site, margin: 1, weights });
-    }
-    for _ in 0..WEIGHTED_TRIES {
-        if cuts.is_empty() {
-            let share = search.random.random_range(MARGINS).exp2();
-            let margin = ((share * network.point(site).limit as f64) as u32).max(1);
-            cuts.extend(search.cut(margin).map(|weights| Row::Cut { site, margin, weights }));
-        }
+        search.raised.extend(&links);
+        cuts.push(Cut { site, links });
     }
     (cuts, search.work)
 }
 
 struct Search<'a> {
     network: &'a Network,
+    view: View<'a>,
     values: &'a [f64],
     site: Vertex,
     /// The links of the cuts so far. They count as wholly used.
@@ -127,8 +160,8 @@ struct Search<'a> {
 
 impl Search<'_> {
     /// It is tried on the links in use first, which are few.
-    fn cut(&mut self, margin: u32) -> Option<Vec<(LinkId, u32)>> {
-        let Self { network, values, site, ref raised, .. } = *self;
+    fn cut(&mut self) -> Option<Box<[LinkId]>> {
+        let Self { network, ref view, values, site, ref raised, .. } = *self;
         let value = |link: LinkId| if raised.contains(&link) { 1.0 } else { values[link as usize] };
         let most = Some(1.0 - ROUTE_VIOLATION - values[network.absence(site) as usize])
             .filter(|&most| most > 0.0)?;
@@ -142,15 +175,18 @@ impl Search<'_> {
             match value(lane.link) {
                 used if used > SUPPORT => (0, !((used * (1.0 + f64::from(noise) * luck)) as f32).to_bits()),
                 used if used > SUPPORT * SUPPORT => (1, !(used as f32).to_bits()),
-                _ => (3 - u8::from(turns), ((link.cost as f64 * (0.125 + luck)) as f32).to_bits()),
+                _ => (
+                    3 - u8::from(turns),
+                    ((view.stride(lane.link).length as f64 * (0.125 + luck)) as f32).to_bits(),
+                ),
             }
         };
         let mut cut = |corridor: &mut Corridor| {
             corridor.lanes.sort_by_cached_key(rank);
             self.work += 20 * corridor.lanes.len() as u64;
-            corridor.cut(margin, value, most, &mut self.work)
+            corridor.cut(value, most, &mut self.work)
         };
-        cut(&mut Corridor::new(network, site, |link| value(link) > SUPPORT))?;
-        cut(self.whole.get_or_insert_with(|| Corridor::new(network, site, |_| true)))
+        cut(&mut Corridor::new(network, view, site, |link| value(link) > SUPPORT))?;
+        cut(self.whole.get_or_insert_with(|| Corridor::new(network, view, site, |_| true)))
     }
 }

@@ -21,6 +21,12 @@ pub fn instance(text: &str, assurance: Assurance) -> Arc<Instance> {
     Arc::new(Instance::new(file.unwrap().into()).unwrap())
 }
 
+/// Into districts of so many links.
+pub fn divided(text: &str, assurance: Assurance, links: usize) -> Arc<Instance> {
+    let file = steiner::Instance::parse(text.as_bytes(), Settings::default().with_assurance(assurance));
+    Arc::new(Instance::with_districts(file.unwrap().into(), links).unwrap())
+}
+
 pub struct Solved {
     /// The edges and the cost.
     pub optimum: Option<(Vec<usize>, u64)>,
@@ -41,8 +47,11 @@ impl Solved {
 }
 
 pub fn certify(map: &Map, threads: usize) -> Solved {
-    let (instance, mut fragments) =
-        (instance(&map.text(), Assurance::Certify), tempfile::tempfile().unwrap());
+    certify_instance(instance(&map.text(), Assurance::Certify), threads)
+}
+
+pub fn certify_instance(instance: Arc<Instance>, threads: usize) -> Solved {
+    let mut fragments = tempfile::tempfile().unwrap();
     let archive = Archive::new(fragments.try_clone().unwrap(), u64::MAX);
     let options = Options { threads, ..Options::default() };
     let (outcome, preamble) = local::certify(instance.clone(), &options, &archive).unwrap();

@@ -1,5 +1,6 @@
 mod agreement;
 mod common;
+mod districts;
 mod forgery;
 mod maps;
 mod stages;

@@ -92,7 +92,7 @@ impl Map {
         map.with_limits(|shortest| usual.max(shortest + shortest / 10))
     }
 
-    fn with_limits(mut self, mut limit: impl FnMut(u64) -> u64) -> Self {
+    pub fn with_limits(mut self, mut limit: impl FnMut(u64) -> u64) -> Self {
         let shortest = self.routes(&Vec::from_iter(0..self.edges.len()));
         self.places
             .iter_mut()

@@ -2,16 +2,18 @@
 
 use crate::common::{certify, instance};
 use crate::maps::Map;
+use search::tasks::Board;
 use search::{Context, Cost, Instance as _, Presolved, Slice, Solution};
 use std::sync::Arc;
 use steiner::{Assurance, Ruled};
 
 /// It is interrupted once it has heard of a bound above `enough`.
 #[derive(Default)]
-struct Listener {
-    solutions: Vec<Arc<Solution>>,
-    bounds: Vec<Cost>,
-    enough: Cost,
+pub struct Listener {
+    pub solutions: Vec<Arc<Solution>>,
+    pub bounds: Vec<Cost>,
+    pub enough: Cost,
+    pub board: Arc<Board>,
 }
 
 impl Context for Listener {
@@ -33,6 +35,10 @@ impl Context for Listener {
 
     fn interrupted(&self) -> bool {
         self.bounds.iter().any(|&bound| bound > self.enough)
+    }
+
+    fn board(&self) -> Arc<Board> {
+        self.board.clone()
     }
 }
 
