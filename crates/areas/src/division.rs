@@ -2,12 +2,12 @@
 
 use crate::forest::{self, Change, Forest};
 use crate::map::{Map, NONE, Vertex};
-use crate::moves;
 use crate::pricing::{self, Pricing};
 use crate::subtours::{Move, MoveId, Pool, SubtourId, distinct, is_tight};
 use crate::tuning::{MARGIN_IN_EDGES, MOST_MOVES_THROUGH_A_VERTEX};
 use crate::watershed::{Area, Watershed};
 use crate::window::Scene;
+use crate::{mending, moves};
 use proof::format::Subtour;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -69,7 +69,7 @@ impl Division {
     pub fn adopt(&mut self, wishes: &[Vec<[Vertex; 2]>]) -> bool {
         let mut parents = self.forest.parents().to_vec();
         wishes.iter().flatten().for_each(|&[head, parent]| parents[head as usize] = parent);
-        let mended = Forest::mended(&self.map, parents.clone());
+        let mended = mending::mended(&self.map, &parents);
         let Some(forest) = mended.filter(|it| it.cost() < self.forest.cost()) else { return false };
         let is_seam = |&at: &Vertex| forest.is_laid(at) != (parents[at as usize] != NONE);
         self.stirred = self.map.vertices().into_par_iter().filter(is_seam).collect();

@@ -15,6 +15,7 @@ mod division;
 mod forest;
 mod lp;
 mod map;
+mod mending;
 mod moves;
 mod pace;
 mod plan;
@@ -28,6 +29,7 @@ mod subproblem;
 mod subtours;
 mod task;
 mod tuning;
+mod voronoi;
 mod watershed;
 mod window;
 

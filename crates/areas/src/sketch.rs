@@ -2,6 +2,7 @@
 
 use crate::forest::Forest;
 use crate::map::{Map, Vertex};
+use crate::mending;
 use crate::watershed::Watershed;
 use crate::window::Scene;
 use rayon::prelude::*;
@@ -9,7 +10,7 @@ use steiner::{Assurance, Settings};
 
 /// `None` if the map has no plan. Parts that are not begun when it is `interrupted` stay crude.
 pub fn first_plan(map: &Map, settings: Settings, interrupted: &(dyn Fn() -> bool + Sync)) -> Option<Forest> {
-    let crude = Forest::serving_all(map)?;
+    let crude = mending::serving_all(map)?;
     let mut parts = Watershed::new(map, &crude, (0..map.exchanges().len() as u32).collect()).members();
     parts.sort_by_key(|members| std::cmp::Reverse(members.len()));
     let improve = |members: Vec<Vertex>| {

@@ -1,6 +1,5 @@
 //! An area, or a window of the map, as an instance of its own. Its vertex 0 stands for all that feeds it.
 
-use crate::forest::directed_from;
 use crate::map::{MUST, NONE, Vertex};
 use search::{Cost, Solution};
 use serde::{Deserialize, Serialize};
@@ -58,7 +57,7 @@ impl Subproblem {
         let count = self.vertices.len() + 1;
         let ends = instance.edges_of(&solution.bytes)?.into_iter().map(|(from, to, _)| [from - 1, to - 1]);
         let ends = Vec::from_iter(ends.filter(|ends| ends.iter().all(|&end| (end as usize) < count)));
-        Some(directed_from(count, &[ROOT], &ends).split_off(1))
+        Some(directed(count, &ends).split_off(1))
     }
 
     /// That plan as the section that comes before a file.
@@ -99,4 +98,26 @@ impl Subproblem {
         groups.iter().for_each(|group| _ = writeln!(text, "G {}", group + 1));
         text + "END\nEOF\n"
     }
+}
+
+/// Each vertex's parent on a way from the root along these edges.
+fn directed(vertices: usize, edges: &[[Vertex; 2]]) -> Vec<Vertex> {
+    let (mut last, mut earlier) = (vec![NONE; vertices], Vec::with_capacity(2 * edges.len()));
+    for (end, &vertex) in (0..).zip(edges.as_flattened()) {
+        earlier.push(std::mem::replace(&mut last[vertex as usize], end));
+    }
+    let (mut parents, mut due) = (vec![NONE; vertices], vec![ROOT]);
+    parents[ROOT as usize] = ROOT;
+    while let Some(vertex) = due.pop() {
+        let mut end = last[vertex as usize];
+        while end != NONE {
+            let other = edges.as_flattened()[end as usize ^ 1];
+            if parents[other as usize] == NONE {
+                parents[other as usize] = vertex;
+                due.push(other);
+            }
+            end = earlier[end as usize];
+        }
+    }
+    parents
 }

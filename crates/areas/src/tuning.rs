@@ -22,8 +22,8 @@ pub const MOST_SITES: usize = 250_000;
 
 /// An area with more sites has a city's grid of streets, and each further site takes the second time.
 pub const EASY_SITES: usize = 8000;
-pub const TIME_PER_SITE: [Duration; 2] = [Duration::from_micros(300), Duration::from_micros(1200)];
-pub const LEAST_TIME: Duration = Duration::from_secs(2);
+pub const TIME_PER_SITE: [Duration; 2] = [Duration::from_micros(100), Duration::from_micros(300)];
+pub const LEAST_TIME: Duration = Duration::from_secs(1);
 /// An area may take so many times its limit to reach the gap that it had before, and at least this one.
 pub const OVERTIME: u32 = 6;
 pub const FIRST_GAP_PPM: u32 = 2000;

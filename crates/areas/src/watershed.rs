@@ -1,39 +1,34 @@
 //! Which area each vertex is in: a laid one in its exchange's, and an idle one in that of the nearest that is laid.
 
-use crate::forest::{Change, Forest};
+use crate::forest::{self, Change, Forest};
 use crate::map::{Map, NONE, Vertex};
+use crate::voronoi::Voronoi;
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use search::Cost;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// It has the number of the first of its exchanges.
 pub type Area = u32;
 
-/// The distance to the nearest laid vertex, and that vertex. The pair's order leaves no ties.
-type Anchor = (Cost, Vertex);
-
-const ADRIFT: Anchor = (Cost::MAX, NONE);
-
 pub struct Watershed {
     /// The number of each vertex's exchange.
     homes: Vec<u32>,
-    anchors: Vec<Anchor>,
+    /// Of the laid vertices.
+    voronoi: Voronoi,
     /// Of each exchange.
     areas: Vec<Area>,
 }
 
 impl Watershed {
     pub fn new(map: &Map, forest: &Forest, areas: Vec<Area>) -> Self {
-        let count = map.vertices().len();
-        let mut own = Self { homes: vec![0; count], anchors: vec![ADRIFT; count], areas };
-        (0..).zip(map.exchanges()).for_each(|(home, &root)| own.homes[root as usize] = home);
-        for vertex in forest.top_down(map) {
-            own.homes[vertex as usize] = own.homes[forest.parent(vertex) as usize];
-            own.anchors[vertex as usize] = (0, vertex);
-        }
-        own.spread(map, map.vertices().filter(|&vertex| !forest.is_laid(vertex)), &mut |_| ());
-        own
+        let laid: Vec<_> = map.vertices().into_par_iter().map(|_| AtomicU32::new(0)).collect();
+        map.exchanges().par_iter().enumerate().with_max_len(1).for_each(|(home, &exchange)| {
+            let tree = forest::tree(map, forest.parents(), exchange);
+            tree.into_iter().for_each(|(vertex, _)| laid[vertex as usize].store(home as u32, Relaxed));
+        });
+        let voronoi = Voronoi::new(map, |vertex| forest.is_laid(vertex));
+        let home = |vertex| laid.get(voronoi.anchor(vertex) as usize).map_or(0, |home| home.load(Relaxed));
+        Self { homes: map.vertices().into_par_iter().map(home).collect(), voronoi, areas }
     }
 
     pub fn area(&self, vertex: Vertex) -> Area {
@@ -84,23 +79,21 @@ impl Watershed {
         }
         // All that hangs on these is anchored afresh.
         shaken.extend(&moved);
-        let mut loose = Vec::new();
-        while let Some(vertex) = shaken.pop() {
-            let anchor = std::mem::replace(&mut self.anchors[vertex as usize], ADRIFT).1;
-            loose.push(vertex);
-            let neighbours = map.neighbours(vertex).iter().map(|next| next.vertex);
-            shaken
-                .extend(neighbours.filter(|&next| anchor != NONE && self.anchors[next as usize].1 == anchor));
-        }
+        let loose = self.voronoi.loosen(map, shaken);
         let (laid, mut idle): (Vec<_>, Vec<_>) =
             loose.into_iter().partition(|&vertex| forest.is_laid(vertex));
         for vertex in laid {
-            self.anchors[vertex as usize] = (0, vertex);
+            self.voronoi.add_source(vertex);
             idle.extend(
                 map.neighbours(vertex).iter().map(|next| next.vertex).filter(|&it| !forest.is_laid(it)),
             );
         }
-        self.spread(map, idle.into_iter(), &mut |vertex| moved.push(vertex));
+        self.voronoi.spread(map, idle, &mut |vertex, anchor| {
+            let home = self.homes[anchor as usize];
+            moved.extend(
+                (std::mem::replace(&mut self.homes[vertex as usize], home) != home).then_some(vertex),
+            );
+        });
         moved
     }
 
@@ -113,34 +106,5 @@ impl Watershed {
         let home = known.get(&vertex).copied().unwrap_or(self.homes[vertex as usize]);
         known.extend(way.into_iter().map(|vertex| (vertex, home)));
         home
-    }
-
-    /// Dijkstra's search into these idle vertices, and on from them.
-    fn spread(&mut self, map: &Map, idle: impl Iterator<Item = Vertex>, moved: &mut dyn FnMut(Vertex)) {
-        let along = |(distance, anchor): Anchor, cost: Cost| match anchor {
-            NONE => ADRIFT,
-            _ => (distance.saturating_add(cost + 1), anchor),
-        };
-        let nearest = |vertex: Vertex| {
-            let feeders = map.neighbours(vertex).iter().filter(|next| !map.is_group(next.vertex));
-            let best = feeders.map(|next| along(self.anchors[next.vertex as usize], next.cost)).min()?;
-            (best < self.anchors[vertex as usize]).then_some(Reverse((best, vertex)))
-        };
-        let mut queue = BinaryHeap::from_iter(idle.filter_map(nearest));
-        while let Some(Reverse((anchor, vertex))) = queue.pop() {
-            if anchor >= self.anchors[vertex as usize] {
-                continue;
-            }
-            self.anchors[vertex as usize] = anchor;
-            let home = self.homes[anchor.1 as usize];
-            if std::mem::replace(&mut self.homes[vertex as usize], home) != home {
-                moved(vertex);
-            }
-            for next in map.neighbours(vertex).iter().filter(|_| !map.is_group(vertex)) {
-                if along(anchor, next.cost) < self.anchors[next.vertex as usize] {
-                    queue.push(Reverse((along(anchor, next.cost), next.vertex)));
-                }
-            }
-        }
     }
 }
