@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 const FIRST_LOG_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_LOG_PAUSE: Duration = Duration::from_secs(30);
+const LONG_WORK: Duration = Duration::from_secs(10);
 
 pub struct Line {
     bar: ProgressBar,
@@ -31,9 +32,12 @@ impl Line {
         }
     }
 
-    /// The same, for work of which this share is done.
+    /// The same, for work of which this share is done. A log hears only of long work.
     pub fn show_share(&self, doing: &str, share: f64) {
         const WIDTH: usize = 20;
+        if self.bar.is_hidden() && self.bar.elapsed() < LONG_WORK {
+            return;
+        }
         let done = "#".repeat((share * WIDTH as f64) as usize);
         self.update(format!("[{done:WIDTH$}] {:3.0}% {doing}", 100.0 * share));
     }

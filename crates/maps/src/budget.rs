@@ -12,10 +12,34 @@ const STEP_BYTES: u64 = 1 << 20;
 /// A grant is asked for again this often, even if it is large enough.
 const REQUESTS_PER_LOOK: u32 = 256;
 
+const ITEMS_PER_REPORT: usize = 1 << 14;
+/// Each with the share of a country's import that comes before it.
+const STAGES: [(&str, f64); 7] = [
+    ("reading the sites", 0.0),
+    ("reading the roads", 0.1),
+    ("joining the roads", 0.25),
+    ("finding the drops", 0.4),
+    ("pricing the graph", 0.75),
+    ("finishing", 0.9),
+    ("", 1.0),
+];
+
+#[derive(Clone, Copy)]
+pub(crate) enum Stage {
+    Sites,
+    Roads,
+    Joining,
+    Drops,
+    Graph,
+    Rules,
+}
+
 pub struct Budget<'a> {
     /// Says whether so many bytes may be held in all.
     grant: &'a dyn Fn(u64) -> bool,
     is_unlimited: bool,
+    /// Is told what is being done, and the share of all that is.
+    progress: &'a dyn Fn(&str, f64),
     spent: Cell<u64>,
     granted: Cell<u64>,
     requests: Cell<u32>,
@@ -26,6 +50,7 @@ impl<'a> Budget<'a> {
         Self {
             grant,
             is_unlimited: false,
+            progress: &|_, _| (),
             spent: Cell::new(0),
             granted: Cell::new(0),
             requests: Cell::new(0),
@@ -34,6 +59,19 @@ impl<'a> Budget<'a> {
 
     pub fn unlimited() -> Self {
         Self { is_unlimited: true, ..Self::new(&|_| true) }
+    }
+
+    #[must_use]
+    pub fn with_progress(self, progress: &'a dyn Fn(&str, f64)) -> Self {
+        Self { progress, ..self }
+    }
+
+    /// So much of a stage is done.
+    pub(crate) fn tell(&self, stage: Stage, done: usize, of: usize) {
+        if done.is_multiple_of(ITEMS_PER_REPORT) {
+            let ((doing, start), (_, end)) = (STAGES[stage as usize], STAGES[stage as usize + 1]);
+            (self.progress)(doing, start + (end - start) * done as f64 / of.max(1) as f64);
+        }
     }
 
     /// Side by side, unless memory must be asked for.

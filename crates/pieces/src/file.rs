@@ -3,13 +3,16 @@
 use crate::error::{Error, Result, ensure};
 use crate::graph::Graph;
 use crate::legend::Legend;
-use crate::manifest::{FORMAT, MAGIC, Manifest};
+use crate::manifest::{FORMAT, MAGIC, Manifest, Piece};
 use crate::places::{self, Place};
 use rayon::prelude::*;
 use std::ops::Range;
 
 /// Of its text, so that a few bytes cannot make every peer unpack gigabytes of notes.
 pub const MOST_HEAD_BYTES: u64 = 16 << 20;
+
+/// Edges or sites for each byte of a graph's block, so that a tiny file cannot ask for gigabytes. An empty block takes 400.
+const MOST_PER_BYTE: u64 = 4096;
 
 pub struct File<'a> {
     pub manifest: Manifest,
@@ -37,7 +40,11 @@ impl<'a> File<'a> {
         // No line of a legend is empty.
         ensure(u64::from(manifest.entries) <= manifest.legend_bytes)?;
         ensure(manifest.total(|piece| piece.sites) <= manifest.facts.vertices.into())?;
-        ensure(manifest.pieces.iter().all(|piece| piece.prizes <= piece.sites))?;
+        let is_sound = |piece: &Piece| {
+            piece.prizes <= piece.sites
+                && u64::from(piece.edges.max(piece.sites)) / MOST_PER_BYTE <= piece.graph.bytes
+        };
+        ensure(manifest.pieces.iter().all(is_sound))?;
         let (mut blocks, mut start) = (Vec::new(), bytes.len() - rest.len());
         for block in manifest.blocks() {
             let end = usize::try_from(block.bytes).ok().and_then(|own| own.checked_add(start));

@@ -30,7 +30,7 @@ impl Answer<'_> {
 
     fn check_by(&self, prices: &Prices) -> Checked<Option<usize>> {
         let (plan, stated) = (prices.find(&self.edges)?, self.cost);
-        let cost = prices.cost_of(&plan, None)?;
+        let (cost, forgone) = prices.price(&plan, None)?;
         ensure!(cost == amount(stated)?, "the edges cost {}, not {stated}", shown(&cost));
         if let Some(bound) = self.lower_bound {
             ensure!(amount(bound)? <= cost, "the lower bound {bound} is above the cost {stated}");
@@ -39,7 +39,7 @@ impl Answer<'_> {
                 "it says optimal, with a lower bound of {bound}"
             );
         }
-        Ok((!prices.is_plain()).then_some(prices.forgone(&plan)?.len()))
+        Ok((!prices.is_plain()).then_some(forgone))
     }
 
     /// What a certificate must show that no tree costs less than.

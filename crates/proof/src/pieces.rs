@@ -10,6 +10,7 @@ use serde::Deserialize;
 
 const MAGIC: &[u8] = b"gridwise-0.6-instance-in-pieces\n";
 const FORMAT: u32 = 1;
+const MOST_PER_BYTE: u64 = 4096;
 const MAX_EDGES: u64 = 300_000_000;
 /// So many pieces for each thread are decoded at once.
 const PIECES_EACH: usize = 2;
@@ -98,6 +99,9 @@ fn listing(mut unread: &[u8]) -> Checked<([u8; 32], Listing<u64>)> {
     take(&mut unread, manifest.head.bytes)?;
     let blocks = manifest.pieces.iter().map(|piece| Ok((piece, take(&mut unread, piece.graph.bytes)?)));
     let blocks = blocks.collect::<Checked<Vec<_>>>()?;
+    let is_dense =
+        |piece: &Piece| u64::from(piece.edges.max(piece.sites)) / MOST_PER_BYTE > piece.graph.bytes;
+    ensure!(!manifest.pieces.iter().any(is_dense), "a block is too short for its counts");
 
     let mut listing = Listing {
         vertex_count,

@@ -8,6 +8,7 @@ use crate::tolls::{self, Tolls};
 use crate::trenches::Trenches;
 use crate::{Checked, Vertex, pieces, text};
 use bigdecimal::{BigDecimal, RoundingMode};
+use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The ends of an edge, in the file's own numbers.
@@ -16,14 +17,22 @@ pub(crate) type Pair = [u32; 2];
 /// Each edge with its cost as the file has it.
 pub(crate) type Plan<'a> = Vec<(Pair, &'a BigDecimal)>;
 
+struct Offer {
+    /// Lower end first.
+    pair: Pair,
+    cost: BigDecimal,
+    /// 0 with no longest route.
+    length: u32,
+    /// In the file.
+    place: u32,
+}
+
 pub(crate) struct Prices {
     sites: Sites,
     kept: Kept,
-    /// Of the pairs that were asked for, lower end first: the costs of all their edges.
-    costs: BTreeMap<Pair, Vec<BigDecimal>>,
+    /// All the edges between the pairs that were asked for, by their ends and then in the file's order.
+    offers: Vec<Offer>,
     routes: Option<Network>,
-    /// With a rule, for each of the costs: the length of its edge, and its place in the file.
-    lengths: BTreeMap<Pair, Vec<(u32, u32)>>,
     rings: Option<Trenches>,
     /// By the file's numbers.
     prizes: BTreeMap<u32, BigDecimal>,
@@ -47,6 +56,11 @@ fn in_order([a, b]: Pair) -> Pair {
     [a.min(b), a.max(b)]
 }
 
+/// The fault is the first one's, whichever thread finds it.
+fn in_order_of_faults<T: Send>(all: impl ParallelIterator<Item = Checked<T>>) -> Checked<Vec<T>> {
+    Vec::from_par_iter(all).into_iter().collect()
+}
+
 impl Prices {
     /// It knows only the edges between these pairs.
     pub fn read(file: &[u8], pairs: impl Iterator<Item = Pair>) -> Checked<Self> {
@@ -58,36 +72,32 @@ impl Prices {
     }
 
     /// Only a `text` can have tolls.
-    fn of<N: Number>(listing: Listing<N>, text: &str, pairs: impl Iterator<Item = Pair>) -> Checked<Self> {
+    fn of<N: Number + Sync>(
+        listing: Listing<N>,
+        text: &str,
+        pairs: impl Iterator<Item = Pair>,
+    ) -> Checked<Self> {
         let exactly = |number: &N| {
             let (digits, places) = number.exactly()?.into_bigint_and_scale();
             Checked::Ok(BigDecimal::new(digits, places + listing.scale))
         };
-        let mut costs = BTreeMap::from_iter(pairs.map(|pair| (in_order(pair), Vec::new())));
-        let mut lengths = BTreeMap::<_, Vec<_>>::new();
-        for (edge, (ends, cost)) in (0..).zip(&listing.edges).filter(|(_, ([a, b], _))| a != b) {
-            let pair = in_order(ends.map(|end| end + 1));
-            if let Some(costs) = costs.get_mut(&pair) {
-                costs.push(exactly(cost)?);
-                let length = listing.lengths.get(edge as usize).copied();
-                if let Some(length) = length.or(listing.protected.first().map(|_| 0)) {
-                    lengths.entry(pair).or_default().push((length, edge));
-                }
-            }
-        }
+        let mut pairs = Vec::from_iter(pairs.map(in_order));
+        pairs.par_sort_unstable();
+        let asked = listing.edges.par_iter().enumerate().filter_map(|(place, ([a, b], _))| {
+            let pair = in_order([a, b].map(|end| end.saturating_add(1)));
+            (a != b && pairs.binary_search(&pair).is_ok()).then_some((pair, place as u32))
+        });
+        let mut asked = Vec::from_par_iter(asked);
+        drop(pairs);
+        asked.par_sort_unstable();
+        let offers = in_order_of_faults(asked.into_par_iter().map(|(pair, place)| {
+            let length = listing.lengths.get(place as usize).copied().unwrap_or(0);
+            Ok(Offer { pair, cost: exactly(&listing.edges[place as usize].1)?, length, place })
+        }))?;
         let prizes = listing.prizes.iter().map(|(site, prize)| Ok((site + 1, exactly(prize)?)));
         let prizes = prizes.collect::<Checked<_>>()?;
         let Counted { sites, routes, rings, kept, .. } = listing.finish(Some(0))?;
-        Ok(Self {
-            tolls: tolls::read(text, &sites, &kept),
-            sites,
-            kept,
-            costs,
-            routes,
-            lengths,
-            rings,
-            prizes,
-        })
+        Ok(Self { tolls: tolls::read(text, &sites, &kept), sites, kept, offers, routes, rings, prizes })
     }
 
     pub fn is_plain(&self) -> bool {
@@ -99,22 +109,25 @@ impl Prices {
         self.tolls.values().copied().map(BigDecimal::from).sum()
     }
 
-    fn between(&self, pair: Pair) -> impl Iterator<Item = &BigDecimal> {
-        self.costs.get(&in_order(pair)).into_iter().flatten()
+    fn between(&self, pair: Pair) -> impl Iterator<Item = &Offer> {
+        let pair = in_order(pair);
+        self.offers[self.offers.partition_point(|own| own.pair < pair)..]
+            .iter()
+            .take_while(move |own| own.pair == pair)
     }
 
     /// These edges as an answer shows them. Of two tolls, an edge carries only the greater.
     pub fn find(&self, edges: &[(Pair, &str)]) -> Checked<Plan<'_>> {
-        let mut plan = Vec::new();
-        for &(pair @ [from, to], cost) in edges {
+        let find = |&(pair @ [from, to], cost): &(Pair, &str)| {
             let tolls = pair.iter().filter_map(|&end| self.tolls.get(&self.kept.vertex(end)?));
             let stated = amount(cost)? + BigDecimal::from(tolls.copied().max().unwrap_or(0));
-            let found = self.between(pair).find(|&own| *own == stated);
+            let found = self.between(pair).map(|own| &own.cost).find(|&own| *own == stated);
             let found = found
                 .ok_or_else(|| rejection!("the file has no edge between {from} and {to} that costs {cost}"));
-            plan.push((in_order(pair), found?));
-        }
-        plan.sort_unstable();
+            Ok((in_order(pair), found?))
+        };
+        let mut plan = in_order_of_faults(edges.par_iter().map(find))?;
+        plan.par_sort_unstable();
         match plan.windows(2).find(|both| both[0].0 == both[1].0 && self.rings.is_none()) {
             Some(&[([from, to], _), _]) => Err(rejection!("the edge between {from} and {to} closes a cycle")),
             _ => Ok(plan),
@@ -126,7 +139,7 @@ impl Prices {
         let mut plan = BTreeMap::new();
         for &pair @ [from, to] in pairs {
             let rank = |&cost: &_| (rounded_down(cost, Some(decimals)), std::cmp::Reverse(cost));
-            let cost = self.between(pair).min_by_key(rank);
+            let cost = self.between(pair).map(|own| &own.cost).min_by_key(rank);
             let cost = cost.ok_or_else(|| rejection!("the file has no edge between {from} and {to}"));
             ensure!(
                 plan.insert(in_order(pair), cost?).is_none(),
@@ -137,7 +150,7 @@ impl Prices {
     }
 
     /// The prizes that the edges forgo, if they are a plan.
-    pub fn forgone(&self, plan: &Plan) -> Checked<Vec<&BigDecimal>> {
+    fn forgone(&self, plan: &Plan) -> Checked<Vec<&BigDecimal>> {
         let ends = plan.iter().map(|&([a, b], _)| Some([self.kept.vertex(a)?, self.kept.vertex(b)?]));
         let ends =
             ends.collect::<Option<Vec<_>>>().ok_or_else(|| rejection!("the file has no such vertex"))?;
@@ -160,9 +173,9 @@ impl Prices {
     fn places_of(&self, plan: &Plan) -> Checked<Vec<u32>> {
         let mut places = BTreeSet::new();
         for &(pair @ [from, to], cost) in plan {
-            let mut alike = self.between(pair).zip(&self.lengths[&pair]).filter(|(own, _)| *own == cost);
+            let mut alike = self.between(pair).filter(|own| own.cost == *cost);
             ensure!(
-                alike.any(|(_, own)| places.insert(own.1)),
+                alike.any(|own| places.insert(own.place)),
                 "the edge between {from} and {to} is laid twice"
             );
         }
@@ -173,10 +186,10 @@ impl Prices {
     fn ensure_routes_kept(&self, plan: &Plan) -> Checked {
         let Some(network) = &self.routes else { return Ok(()) };
         let shortest = |&(pair, cost): &(Pair, &BigDecimal)| {
-            let alike = self.between(pair).zip(self.lengths.get(&pair)?).filter(|(own, _)| *own == cost);
-            alike.map(|(_, own)| own).min().map(|own| own.1)
+            let alike = self.between(pair).filter(|own| own.cost == *cost);
+            alike.map(|own| (own.length, own.place)).min().map(|own| own.1)
         };
-        let edges: Option<Vec<_>> = plan.iter().map(shortest).collect();
+        let edges: Option<Vec<_>> = plan.par_iter().map(shortest).collect();
         let late = network.late_vertex(&edges.ok_or_else(|| rejection!("the file has no such edge"))?);
         late.map_or(Ok(()), |site| {
             Err(rejection!("the route to vertex {} is over its limit", self.kept.number(site)))
@@ -185,8 +198,17 @@ impl Prices {
 
     /// As an answer shows it, or with each number rounded down first.
     pub fn cost_of(&self, plan: &Plan, decimals: Option<u32>) -> Checked<BigDecimal> {
-        let numbers = plan.iter().map(|&(_, cost)| cost).chain(self.forgone(plan)?);
-        self.ensure_routes_kept(plan)?;
-        Ok(numbers.map(|number| rounded_down(number, decimals)).sum::<BigDecimal>() - self.tolls())
+        self.price(plan, decimals).map(|(cost, _)| cost)
+    }
+
+    /// The same, with the count of the prizes that it forgoes.
+    pub fn price(&self, plan: &Plan, decimals: Option<u32>) -> Checked<(BigDecimal, usize)> {
+        let (forgone, kept) = rayon::join(|| self.forgone(plan), || self.ensure_routes_kept(plan));
+        let (forgone, ()) = (forgone?, kept?);
+        let numbers = plan.par_iter().map(|&(_, cost)| cost).chain(forgone.par_iter().copied());
+        Ok((
+            numbers.map(|number| rounded_down(number, decimals)).sum::<BigDecimal>() - self.tolls(),
+            forgone.len(),
+        ))
     }
 }

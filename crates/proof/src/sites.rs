@@ -77,31 +77,41 @@ impl Sites {
         number: Numbers,
         prize: impl Fn(Vertex) -> Prize,
     ) -> Checked<Vec<Vertex>> {
-        let (mut sets, mut served) = (Sets::new(self.vertex_count), BTreeSet::new());
+        let (mut sets, [mut is_served, mut is_group]) =
+            (Sets::new(self.vertex_count), [(); 2].map(|()| vec![false; self.vertex_count]));
+        self.groups.iter().for_each(|&group| is_group[group as usize] = true);
         let amiss =
             |group| rejection!("vertex {} is a group, so it has one edge if it is served", number(group));
         for &[a, b] in plan {
             ensure!(cost_among(&self.edges, [a, b]).is_some(), "the file has no such edge");
             ensure!(sets.join(a, b, 0), "the edge between {} and {} closes a cycle", number(a), number(b));
-            if let Some(group) =
-                [a, b].into_iter().find(|&end| !served.insert(end) && self.groups.contains(&end))
-            {
+            let is_amiss = |&end: &Vertex| {
+                std::mem::replace(&mut is_served[end as usize], true) && is_group[end as usize]
+            };
+            if let Some(group) = [a, b].into_iter().find(is_amiss) {
                 return Err(amiss(group));
             }
         }
-        if let Some(&group) = self.required.intersection(&self.groups).find(|group| !served.contains(group)) {
+        if let Some(&group) =
+            self.required.iter().find(|&&own| is_group[own as usize] && !is_served[own as usize])
+        {
             return Err(amiss(group));
         }
         self.links_between_roots().for_each(|([a, b], _)| _ = sets.join(a, b, 0));
-        let members = Vec::from_iter(served.union(&self.required).copied());
-        if let Some(&stray) = members.iter().find(|&&member| sets.root(member) != sets.root(members[0])) {
+        self.required.iter().for_each(|&site| is_served[site as usize] = true);
+        let mut members = (0..self.vertex_count as Vertex).filter(|&vertex| is_served[vertex as usize]);
+        let home = members.next().map(|first| sets.root(first));
+        if let Some(stray) = members.find(|&member| Some(sets.root(member)) != home) {
             return Err(rejection!("vertex {} is not connected to the rest of the tree", number(stray)));
         }
-        if members.is_empty() {
+        if home.is_none() {
             let alone = self.prizes.keys().copied().filter(|site| !self.groups.contains(site));
-            served.extend(alone.max_by_key(|&site| prize(site)));
+            alone
+                .max_by_key(|&site| prize(site))
+                .into_iter()
+                .for_each(|site| is_served[site as usize] = true);
         }
-        Ok(self.prizes.keys().copied().filter(|site| !served.contains(site)).collect())
+        Ok(self.prizes.keys().copied().filter(|&site| !is_served[site as usize]).collect())
     }
 
     fn links_between_roots(&self) -> impl Iterator<Item = (Ends, Cost)> {

@@ -73,7 +73,11 @@ pub fn run(args: Args) -> Result<Exit> {
     peer::Allocator::use_huge_pages();
     // The solver's reader only names what is wrong with a file. All numbers are the checker's.
     let (bytes, name) = (Input::text(&args.file)?, Input::name_of(&args.file));
-    let hash = || match Loaded::parse(&bytes, input::any_rounding())?.hash() {
+    let read = || match maps::Form::of(&bytes) {
+        maps::Form::Pieces => Loaded::read(&bytes),
+        maps::Form::Stp => Loaded::parse(&bytes, input::any_rounding()),
+    };
+    let hash = || match read()?.hash() {
         Some(hash) => Ok(hash),
         _ => bail!("a synthetic tree has no edges to check"),
     };

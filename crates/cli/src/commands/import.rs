@@ -2,7 +2,9 @@ use crate::exit::Exit;
 use crate::formats;
 use crate::layers::{self, Opened};
 use crate::output;
+use crate::progress::Line;
 use anyhow::{Context, Result};
+use indicatif::MultiProgress;
 use maps::gis::{Dataset, Fields, write};
 use maps::{Budget, Day, Hints, Import, Imported, Refusal, Renames, Rules, Unwritten};
 use std::path::PathBuf;
@@ -233,6 +235,7 @@ impl Args {
             self.existing.iter().map(|path| plan(Opened::new(path)?)).collect::<Result<Vec<_>>>()?;
         let all = |paths: &[PathBuf]| paths.iter().map(|path| Opened::new(path)).collect::<Result<Vec<_>>>();
         let (crs, decimal_mark) = (given(&self.crs)?, given(&self.decimal_mark).context("--decimal-mark")?);
+        let line = Line::new(&MultiProgress::new(), &self.output.display().to_string());
         let Roads { reach, drops, longest_drop, snap, transit, .. } = self.roads;
         Ok(Import {
             name: &self.output.file_stem().unwrap_or_default().to_string_lossy(),
@@ -264,6 +267,6 @@ impl Args {
             junctions: self.towns.junctions,
             price_per_km: self.towns.price_per_km,
         }
-        .prepare(&Budget::unlimited())?)
+        .prepare(&Budget::unlimited().with_progress(&|doing, share| line.show_share(doing, share)))?)
     }
 }

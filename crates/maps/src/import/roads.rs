@@ -3,6 +3,7 @@
 use super::kept::Kept;
 use super::request::{Import, Imported, Unwritten};
 use super::{customers, existing};
+use crate::budget::Stage;
 use crate::model::legend::Entry;
 use crate::model::survey::{Drafted, Survey};
 use crate::parallel::drop_aside;
@@ -34,6 +35,7 @@ impl Import<'_> {
         let is_osm = |dataset: &Dataset| Format::of(dataset.file.bytes) == Some(Format::Osm);
         let credit = self.roads.iter().chain(&self.sites).any(is_osm).then_some(OSM_CREDIT);
         let mut kept = Kept::new(&self.keep, &self.hints);
+        budget.tell(Stage::Sites, 0, 1);
         let (mut sites, has_commas) = self.read_sites(reader, &mut kept, &mut report)?;
         let read_tariffs = |dataset| {
             let table = Table::read(dataset, Form::TARIFFS, Purpose::Roads, &self.hints, reader)?;
@@ -44,6 +46,7 @@ impl Import<'_> {
         sites.iter_mut().for_each(|site| site.is_protected |= self.protects_all);
         let region = Region::of(sites.iter().filter_map(|site| site.at));
         let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
+        budget.tell(Stage::Roads, 0, 1);
         let mut ways = ways::Ways::default();
         let (mut private, findings) = (Vec::new(), report.findings.len());
         for roads in Tiles::of(&self.roads, budget)?.iter() {
@@ -96,6 +99,7 @@ impl Import<'_> {
                 .for_each(|own| reader.account(sheet.file).ask(own));
         }
         ledger.require_answers()?;
+        budget.tell(Stage::Joining, 0, 1);
         let streets = Streets::join(ways, budget, &mut report)?;
         let ground = Ground::new(areas, barriers, tariffs);
         let credits = self.attribution.into_iter().chain(credit).map(str::to_owned);
@@ -109,13 +113,14 @@ impl Import<'_> {
             is_variant: false,
         };
         let Drafted { mut draft, mut remarks, warnings } = survey.draft(budget)?;
+        budget.tell(Stage::Rules, 0, 1);
         remarks.extend(limits::impose(&mut draft, self.limit()?)?);
 
         let warnings = [doubts, warnings].concat();
         let findings = draft
             .legend
             .iter()
-            .filter_map(|entry| if let Entry::Finding(found) = entry { Some(found) } else { None });
+            .filter_map(|entry| if let Entry::Finding(found) = entry { Some(&**found) } else { None });
         let report = Some(report_layer(findings));
         Ok(Imported {
             file: Unwritten { draft, name: self.name.into() },

@@ -4,6 +4,7 @@ mod ducts;
 mod lookup;
 mod protection;
 mod routes;
+mod shortest;
 
 use crate::ImportError;
 use crate::model::draft::Draft;

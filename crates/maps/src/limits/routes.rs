@@ -1,6 +1,7 @@
 //! A longest route: each edge's length, and what becomes of the sites that are too far.
 
 use super::lookup::{bends, count_sites};
+use super::shortest::Shortest;
 use crate::hashing::{HashMap, HashSet};
 use crate::model::buildings::Buildings;
 use crate::model::draft::Draft;
@@ -9,8 +10,7 @@ use crate::model::limit::{Fate, Limit, Routes, TooFar};
 use crate::read::site::Demand;
 use crate::{ImportError, earth};
 use rayon::prelude::*;
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 
 const RULE: &str = "No route from an exchange is over";
 const TOO_FAR: &str = "Sites that are too far for that";
@@ -28,11 +28,11 @@ pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportErro
         ));
     }
     let (lengths, most) = (lengths(draft), limit.millimetres());
-    let (shortest, (no_sites, required)) = (shortest_routes(draft, &lengths), special_vertices(draft));
+    let (shortest, (no_sites, required)) = (Shortest::of(draft, &lengths), special_vertices(draft));
     let mut allowances = BTreeMap::from_iter(no_sites.iter().map(|&vertex| (vertex, u32::MAX)));
     let (mut fates, mut stranded) = (BTreeMap::new(), Vec::new());
     for (&site, demand) in draft.demands.iter().filter(|(site, _)| !no_sites.contains(site)) {
-        let Some(route) = shortest[site].filter(|&route| route > most.into()) else { continue };
+        let Some(route) = shortest.to(site).filter(|&route| route > most.into()) else { continue };
         match (demand, limit.too_far) {
             (Demand::Prize(_), _) => _ = fates.insert(site, Fate::Forgone),
             (_, Some(TooFar::Leave)) if !required.contains(&site) => _ = fates.insert(site, Fate::LeftOut),
@@ -44,7 +44,7 @@ pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportErro
             _ => stranded.push(site),
         }
     }
-    if let Some(longest) = stranded.iter().filter_map(|&site| shortest[site]).max() {
+    if let Some(longest) = stranded.iter().filter_map(|&site| shortest.to(site)).max() {
         let (kind, remedy) = match limit.too_far {
             Some(_) => ("required sites", "--too-far serve"),
             None => ("sites", "--too-far serve or --too-far leave"),
@@ -160,26 +160,4 @@ fn lengths(draft: &Draft) -> Vec<u32> {
         Some((1e3 * earth::length(&polyline)).ceil() as u32)
     };
     (0..draft.edges.len()).into_par_iter().map(|edge| length(edge).unwrap_or(0)).collect()
-}
-
-/// From any exchange, through no group.
-fn shortest_routes(draft: &Draft, lengths: &[u32]) -> Vec<Option<u64>> {
-    let both_ways = |(&[a, b], &length): (&[usize; 2], &u32)| {
-        [(a as u32, b as u32, length), (b as u32, a as u32, length)]
-    };
-    let mut arcs = Vec::from_iter(draft.edges.iter().map(|edge| &edge.ends).zip(lengths).flat_map(both_ways));
-    arcs.retain(|arc| !draft.groups.contains(&(arc.0 as usize)));
-    arcs.par_sort_unstable();
-    let mut routes = vec![None; draft.positions.len()];
-    let mut open = BinaryHeap::from_iter(draft.those(&Demand::Root).map(|root| Reverse((0, root as u32))));
-    while let Some(Reverse((route, vertex))) = open.pop() {
-        if routes[vertex as usize].is_none() {
-            routes[vertex as usize] = Some(route);
-            let own =
-                arcs[arcs.partition_point(|arc| arc.0 < vertex)..].iter().take_while(|arc| arc.0 == vertex);
-            let onward = own.filter(|arc| routes[arc.1 as usize].is_none());
-            open.extend(onward.map(|&(_, next, length)| Reverse((route + u64::from(length), next))));
-        }
-    }
-    routes
 }

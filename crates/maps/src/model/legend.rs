@@ -52,7 +52,7 @@ pub enum Entry {
     Anchor(usize),
     /// Only 0.2 wrote this: the first and the count of the edges that each stand for leaving a site unserved.
     Forgone(usize, usize),
-    Finding(Finding),
+    Finding(Box<Finding>),
     Recipe(Box<Recipe>),
     /// An edge that every plan has, and the one that bears its cost.
     Forced(usize, usize),

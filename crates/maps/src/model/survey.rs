@@ -7,9 +7,9 @@ use super::recipe::{Recipe, edition};
 use super::spare::Spare;
 use super::straights::Straights;
 use super::{insides, parties};
+use crate::budget::Stage;
 use crate::error::quote;
 use crate::hashing::HashMap;
-use crate::parallel::drop_aside;
 use crate::price::ground::Ground;
 use crate::price::row::DROP;
 use crate::price::tariffs::Price;
@@ -54,8 +54,8 @@ impl Survey {
         sites.iter_mut().for_each(|site| round_revenue(site, scale, &mut report));
         links::add(&mut streets, &ground, rules.snap, budget, &mut report)?;
         let (points, point_of) = points::of(&sites);
-        let housed = || sites.iter().zip(point_of.iter().copied());
-        let mut access = access::find(&points, housed(), &mut streets, &ground, rules, budget, &mut report)?;
+        let housed = sites.par_iter().zip(&point_of);
+        let mut access = access::find(&points, housed, &mut streets, &ground, rules, budget, &mut report)?;
         access
             .par_iter_mut()
             .zip(&points)
@@ -108,6 +108,7 @@ impl Survey {
             served.iter().enumerate().zip(budget.map_spending(&served, drops_of))
         {
             budget.go_on()?;
+            budget.tell(Stage::Graph, vertex, served.len());
             let start = if lets_through(site, access) { graph.passage(vertex) } else { vertex };
             crossings
                 .extend(graph.add_site([vertex, start], site, access, drops?)?.map(|words| (vertex, words)));
@@ -127,7 +128,12 @@ impl Survey {
         let (spare, &Streets { tracing, is_of_this_release: taps_every_wall, spares_buildings, .. }) =
             (Some(Spare::of(&streets)), &streets);
         drop(straights);
-        drop_aside((streets, points, access));
+        drop((served, point_of));
+        // The legend will take their room.
+        rayon::join(
+            || drop(streets),
+            || rayon::join(|| drop(points), || access.into_par_iter().for_each(drop)),
+        );
         if draft.positions.is_empty() {
             // A file has a vertex, even with nothing to serve.
             draft.add_vertex(Some(sites.iter().find_map(|site| site.at).unwrap_or_default()));
@@ -164,17 +170,31 @@ impl Survey {
             spares_buildings,
             notes: own_notes,
         };
-        let mut legend = vec![Entry::Geographic];
-        legend.reserve_exact(
-            notes.len() + warnings.len() + sites.len() + report.findings.len() + 1 + draft.legend.len(),
+        let head =
+            [Entry::Geographic].into_iter().chain(notes.iter().chain(&warnings).cloned().map(Entry::Note));
+        let findings = report.findings.into_iter().map(|finding| Entry::Finding(finding.into()));
+        put_first(
+            &mut draft.legend,
+            head.collect(),
+            sites,
+            findings.chain([Entry::Recipe(recipe.into())]).collect(),
         );
-        legend.extend(notes.iter().chain(&warnings).cloned().map(Entry::Note));
-        legend.par_extend(sites.into_par_iter().map(|site| Entry::Site(site.into())));
-        legend.extend(report.findings.into_iter().map(Entry::Finding).chain([Entry::Recipe(recipe.into())]));
-        legend.par_extend(std::mem::take(&mut draft.legend));
-        draft.legend = legend;
         Ok(Drafted { draft, remarks: [vec![summary], notes].concat(), warnings })
     }
+}
+
+/// In place, and a million sites at a time, since a copy of either would take gigabytes.
+fn put_first(legend: &mut Vec<Entry>, head: Vec<Entry>, mut sites: Vec<Site>, rest: Vec<Entry>) {
+    let mut boxed = Vec::new();
+    while !sites.is_empty() {
+        let last = sites.par_drain(sites.len().saturating_sub(1 << 20)..);
+        boxed.push(Vec::from_par_iter(last.map(Box::new)));
+        sites.shrink_to_fit();
+    }
+    let (count, sites) = (legend.len(), boxed.iter().map(Vec::len).sum::<usize>());
+    legend.reserve_exact(head.len() + sites + rest.len());
+    legend.extend(head.into_iter().chain(boxed.into_iter().rev().flatten().map(Entry::Site)).chain(rest));
+    legend.rotate_left(count);
 }
 
 fn round_revenue(site: &mut Site, scale: Scale, report: &mut Report) {

@@ -208,7 +208,7 @@ impl Atlas {
                 self.sites.push(*site);
             }
             Entry::Forgone(first, count) => self.forgone = first..first.saturating_add(count),
-            Entry::Finding(finding) => self.findings.push(finding),
+            Entry::Finding(finding) => self.findings.push(*finding),
             Entry::Forced(edge, stub) => drop(self.forced.insert(stub, edge)),
             Entry::Held(vertex, revenue) => drop(terms.held.insert(vertex, revenue)),
             Entry::Revenue(vertex, revenue) => drop(terms.revenues.insert(vertex, revenue)),

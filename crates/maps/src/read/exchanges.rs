@@ -6,13 +6,16 @@ use super::table::{Table, yes_or_no};
 use super::word::is_blank;
 use crate::ImportError;
 use crate::error::quote;
+use rayon::prelude::*;
 
 /// A yes in Portuguese, and the initials of several registers.
 const YES_OR_ORIGIN: &str = "sim";
 
 /// Whether the column has marks. Fails if a cell can only have been meant for one and is none, or a 1 is one of several codes.
 pub fn are_marked(table: &Table) -> Result<bool, ImportError> {
-    let cells = || table.rows.iter().map(|row| table.cell(row, SOURCE)).filter(|cell| !is_blank(cell.text));
+    let filled =
+        Vec::from_par_iter(table.rows.par_iter().filter(|row| !is_blank(table.cell(row, SOURCE).text)));
+    let cells = || filled.iter().map(|row| table.cell(row, SOURCE));
     let is_origin = |text: &str| text.eq_ignore_ascii_case(YES_OR_ORIGIN);
     let words = || cells().filter(|cell| yes_or_no(cell.text).is_none());
     if words().next().is_none() && cells().filter(|cell| is_origin(cell.text)).count() < table.rows.len() {

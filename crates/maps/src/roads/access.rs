@@ -8,6 +8,7 @@ use super::points::Point;
 use super::rules::Rules;
 use super::streets::{Foot, Segment, Streets};
 use super::{halves, links};
+use crate::budget::Stage;
 use crate::earth::{Plane, Position};
 use crate::join::{Index, TOUCH_METRES};
 use crate::price::ground::Ground;
@@ -58,7 +59,7 @@ struct Taps {
 /// For each point. `sites` are only for the report, each with its point.
 pub fn find<'a>(
     points: &[Point],
-    sites: impl Iterator<Item = (&'a Site, usize)>,
+    sites: impl ParallelIterator<Item = (&'a Site, &'a usize)>,
     streets: &mut Streets,
     ground: &Ground,
     rules: Rules,
@@ -76,7 +77,10 @@ pub fn find<'a>(
         all[point].feet.extend(parts.contains(&streets.pieces[foot.spot.piece].part).then_some(foot));
     }
     streets.keep(&parts, report);
-    sites.for_each(|(site, point)| all[point].report(site, rules, report));
+    let findings = sites.filter_map(|(site, &point)| Some((site, all[point].finding(site, rules)?)));
+    for (site, (kind, detail)) in Vec::from_par_iter(findings) {
+        report.add(kind, &format!("site {}", site.id), detail, site.at);
+    }
     // A built drop of a few centimetres has become one node, and still serves its site.
     let is_built = |foot: &mut Foot| {
         streets.way_of(foot.spot.piece).role == Role::ExistingDrop
@@ -186,11 +190,13 @@ fn search(
             nets.iter().chain(&own).try_for_each(|net| taps.add(at, net, drops))?;
             taps.note_walls(at, drops)?;
         }
-        Ok::<_, ImportError>(taps)
+        // A copy has no room to spare.
+        Ok::<_, ImportError>(Taps { feet: taps.feet.clone(), rim: taps.rim.clone(), ..taps })
     };
-    let (mut all, mut of_exchanges) = (Vec::new(), feet.into_iter());
+    let (mut all, mut of_exchanges) = (Vec::with_capacity(sites.len()), feet.into_iter());
     for (site, taps) in sites.iter().zip(budget.map(&Vec::from_iter(sites.iter().zip(beyond)), tap)) {
         let mut taps = taps?;
+        budget.tell(Stage::Drops, all.len(), sites.len());
         // Cable starts at an exchange, and must really get there.
         if let Some(at) = site.wanted().filter(|_| site.is_source()) {
             taps.feet.extend(of_exchanges.next().into_iter().flatten());
@@ -265,12 +271,12 @@ impl Taps {
         Ok(())
     }
 
-    fn report(&self, site: &Site, rules: Rules, report: &mut Report) {
+    fn finding(&self, site: &Site, rules: Rules) -> Option<(Kind, String)> {
         let shortest = self.feet.iter().map(|foot| foot.metres).min_by(f64::total_cmp);
-        let (kind, detail) = match shortest {
+        Some(match shortest {
             _ if site.is_unwanted => (Kind::Unwanted, "its `serve` is 0".into()),
             _ if site.at.is_none() => (Kind::Unreachable, "its outline is not in the file".into()),
-            _ if self.is_in_reach => return,
+            _ if self.is_in_reach => return None,
             None => (
                 Kind::Unreachable,
                 format!(
@@ -284,8 +290,7 @@ impl Taps {
             Some(metres) if metres > rules.reach.unwrap_or(2.0 * SPARE_METRES) => {
                 (Kind::LongDrop, format!("its shortest drop is {metres:.0} m"))
             }
-            Some(_) => return,
-        };
-        report.add(kind, &format!("site {}", site.id), detail, site.at);
+            Some(_) => return None,
+        })
     }
 }

@@ -228,6 +228,26 @@ fn any_damage_is_refused() {
 }
 
 #[test]
+fn a_tiny_file_cannot_claim_a_country() {
+    let file = written(&county(1, false).request(), Form::Pieces);
+    let own = pieces::File::open(&file).unwrap();
+    for bytes in [own.manifest.pieces[0].graph.bytes, 1 << 30] {
+        let mut manifest = own.manifest.clone();
+        (manifest.pieces[0].edges, manifest.pieces[0].graph.bytes) = (250_000_000, bytes);
+        let manifest = postcard::to_stdvec(&manifest).unwrap();
+        let (length, hash) = ((manifest.len() as u32).to_le_bytes(), blake3::hash(&manifest));
+        let forged =
+            [&file[..36], &length, hash.as_bytes(), &manifest, &file[own.manifest_bytes()..]].concat();
+        let faults = [
+            Instance::read(&forged).err().unwrap().to_string(),
+            proof::Instance::parse(&forged).err().unwrap().to_string(),
+        ];
+        let words = if bytes == 1 << 30 { ["truncated"; 2] } else { ["damaged", "too short for its counts"] };
+        assert!(faults.iter().zip(words).all(|(fault, word)| fault.contains(word)), "{faults:?}");
+    }
+}
+
+#[test]
 fn pieces_travel_as_they_are_with_a_start_or_without() {
     let file = written(&county(1, false).request(), Form::Pieces);
     for front in [Vec::new(), start::write([[1, 50]].into_iter())] {

@@ -44,6 +44,9 @@ pub(super) fn parse(bytes: &[u8], count: Count) -> Result<File, ParseError> {
     if let Some((what, _, limit)) = counts.into_iter().find(|&(_, count, limit)| count > limit) {
         return refuse(Fault::TooLarge { what, limit });
     }
+    if bytes.len() < file.graph_bytes() {
+        return Err(Error::Truncated.into());
+    }
     let own = problem(facts, read(&file, edges as usize)?, count)?;
     let letters = facts.name.chars().filter(|letter| !letter.is_control()).take(MAX_NAME_LETTERS);
     let name = Some(String::from_iter(letters)).filter(|name| !name.is_empty());

@@ -6,6 +6,7 @@ use crate::ImportError;
 use crate::error::{first_few, quote};
 use crate::read::ledger::Account;
 use crate::read::word::uncommented;
+use rayon::prelude::*;
 
 pub const CUT_SHORT: &str =
     "it has fewer cells than others and no line ending, so the file may be cut short; if not, end the line";
@@ -76,7 +77,7 @@ impl<'a> Sheet<'a> {
     /// Of blocks, or of files that were put together.
     fn drop_repeated_headings(&mut self) {
         let headings = &self.headings;
-        let is_repeat = |row: &mut Line| {
+        let is_repeat = |row: &Line| {
             let is_same = |column| {
                 row.text(column)
                     .chars()
@@ -85,10 +86,12 @@ impl<'a> Sheet<'a> {
             };
             (0..row.cells.len().max(headings.len())).all(is_same)
         };
-        let repeats = first_few(self.rows.extract_if(.., is_repeat).map(|row| row.number.to_string()));
-        if !repeats.is_empty() {
-            self.account.say(format!("the headings are repeated in row {repeats}"));
+        if !self.rows.par_iter().any(is_repeat) {
+            return;
         }
+        let repeats =
+            first_few(self.rows.extract_if(.., |row| is_repeat(row)).map(|row| row.number.to_string()));
+        self.account.say(format!("the headings are repeated in row {repeats}"));
     }
 
     /// Where headings take several rows, one that is merged over them stands only in the first.
