@@ -91,7 +91,9 @@ impl Root {
         let added = lp.round(network, self.seed, cost as f64, stop);
         tracing::debug!(progress.rounds, added, lp.bound, lp.cost, best = cost, "a round of the root");
         progress.highest = progress.highest.max(lp.bound);
-        let is_settled = added == 0 && (lp.cost - lp.bound).abs() < SETTLED * (cost as f64 - lp.cost);
+        let is_settled = added == 0
+            && lp.age >= FIRST_GUIDE
+            && (lp.cost - lp.bound).abs() < SETTLED * (cost as f64 - lp.cost);
         let shown = floor.max(self.receipt.claim()) as f64;
         if is_settled || lp.may_close(cost) || lp.bound - shown > AUDIT_GAIN * (cost as f64 - shown) {
             let checker = model.checker()?;
@@ -114,7 +116,8 @@ impl Root {
         let (network, turn) = (&model.network, self.progress.turns);
         let (rounded, before) = (repaired(network, guide, stop), self.best.cost(network));
         let best = crossover(network, self.best.clone(), rounded.clone());
-        let windows = (network.roots as usize).div_ceil(EXCHANGES_IN_WINDOW);
+        // The largest of them has about a third of the work.
+        let windows = (network.roots as usize).div_ceil(EXCHANGES_IN_WINDOW).min(3);
         let count =
             if best.cost(network) > floor { rayon::current_num_threads().div_ceil(windows) } else { 0 };
         let start = |index: u64| if (index + turn) % 4 == 3 { &best } else { &rounded };

@@ -10,23 +10,25 @@ pub const PRICES_OF_LENGTH: [f64; 5] = [0.002, 0.01, 0.04, 0.15, 0.6];
 /// On an edge that the guide uses wholly.
 pub const GRAFT_DISCOUNT: f64 = 0.9;
 /// Each takes passes over the map. The sites that are still late then get their shortest routes.
-pub const GRAFT_ROUNDS: u32 = 30;
+pub const GRAFT_ROUNDS: u32 = 20;
 
 // Annealing
 
 /// The range of the first temperature, in mean costs of a link of the plan. Crossover keeps what each heat does best.
-pub const HEAT: (f64, f64) = (0.4, 8.0);
+pub const HEAT: (f64, f64) = (0.4, 4.0);
 /// The last temperature, as a share of the first.
 pub const COOLING: f64 = 0.03;
 pub const STAGES: u64 = 100;
 /// On the edges that the guide uses, in the first half of a run.
-pub const DISCOUNTS: Range<f64> = 0.2..0.9;
+pub const DISCOUNTS: Range<f64> = 0.0..0.9;
 /// Sites can change their exchange only within a window, and windows run side by side.
 pub const EXCHANGES_IN_WINDOW: usize = 3;
 /// By so much, the plan and the guide differ on an edge.
 pub const DISPUTED: f64 = 0.2;
-/// Moves begin within so many links of such an edge.
-pub const FOCUS_HOPS: Range<u32> = 3..30;
+/// Moves begin within so many links of such an edge, as a power of two. A narrow focus gains most, and soonest.
+pub const FOCUS_HOPS: Range<f64> = 0.0..3.0;
+/// Runs follow each other from the best plan. Crossover makes several short ones better than one long one.
+pub const RUNS: u64 = 4;
 
 // Separation
 
@@ -67,9 +69,9 @@ pub const NEARLY_TIGHT: f64 = 0.02;
 /// A short row and a long one are dropped after so many rounds of that. Sooner, the same cuts come back for ever.
 pub const IDLE_ROUNDS: [u8; 2] = [3, 8];
 /// In mean costs of a link of the plan, over the LP's age. The duals of route cuts must grow to hundreds of those.
-pub const BALANCE: f64 = 12.0;
+pub const BALANCE: f64 = 16.0;
 /// A round has few steps at first, since its rows are far from enough.
-pub const FIRST_STEPS: u32 = 200;
+pub const FIRST_STEPS: u32 = 150;
 pub const MOST_STEPS: u32 = 400;
 /// Fewer columns than this are not worth another thread's waking.
 pub const LEAST_SHARD: usize = 1 << 13;
@@ -77,7 +79,7 @@ pub const LEAST_SHARD: usize = 1 << 13;
 // The root
 
 /// A younger LP is no guide.
-pub const FIRST_GUIDE: u32 = 4;
+pub const FIRST_GUIDE: u32 = 5;
 /// Until its bound is within this share of the gap of the plain optimum, the LP is a worse guide than that.
 pub const RIPE: f64 = 0.1;
 /// The checker sees the duals once they would close this share of the gap.
@@ -88,7 +90,7 @@ pub const HEURISTIC_SHARE: f64 = 0.5;
 pub const WORK_PER_MOVE: u64 = 20;
 /// For each link in focus: while the plain solver still runs, in the first turn after it, and at most.
 pub const QUICK_MOVES: u64 = 50;
-pub const FIRST_MOVES: u64 = 200;
+pub const FIRST_MOVES: u64 = 80;
 pub const MOST_MOVES: u64 = 2000;
 /// Progress is judged after so many rounds, and then whenever they have grown by half.
 pub const FIRST_EPOCH: u64 = 40;
@@ -124,17 +126,19 @@ pub const MOST_DISTRICT_GROWTH: usize = 16;
 /// A link across a border of the last pass counts for so many, and two trees may be so many times too large for its sake.
 pub const STALE_WEIGHT: f64 = 8.0;
 pub const STALE_ROOM: usize = 2;
+/// A tree with so many links takes twice as long for each.
+pub const CITY_LINKS: usize = 150_000;
 /// In the first pass, and in the second.
 pub const DISTRICT_ROUNDS: (u32, u32) = (7, 5);
 /// The age that an LP is given for the second pass. Its duals have far to go where the borders were.
 pub const WARM_AGE: u32 = 4;
 /// In the first pass, for each link in focus.
-pub const DISTRICT_MOVES: u64 = 50;
+pub const DISTRICT_MOVES: u64 = 60;
 /// A district with this share of the whole map's relative gap has done enough, and its LP once it moves by this share of that.
 pub const DISTRICT_GAPS: f64 = 0.15;
 pub const DISTRICT_REST: f64 = 0.5;
 /// Of a round, on one thread.
-pub const TIME_PER_LINK: Duration = Duration::from_micros(4);
+pub const TIME_PER_LINK: Duration = Duration::from_micros(3);
 /// Within a pass the planner waits so many times as long as it takes to show a plan and a bound.
 pub const SHOWING_PAUSE: u32 = 5;
 

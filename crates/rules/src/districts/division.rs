@@ -2,7 +2,7 @@
 
 use crate::forest::Forest;
 use crate::network::{Link, NONE, Network, Vertex};
-use crate::tuning::{STALE_ROOM, STALE_WEIGHT};
+use crate::tuning::{CITY_LINKS, STALE_ROOM, STALE_WEIGHT};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
@@ -13,8 +13,10 @@ pub type Ages = FxHashMap<[Vertex; 2], u8>;
 pub struct Division {
     /// For each vertex.
     pub district_of: Vec<u32>,
-    /// Of each district, in rising order, so with its roots first. The largest comes first.
+    /// Of each district, in rising order, so with its roots first. The heaviest comes first.
     pub members: Vec<Vec<Vertex>>,
+    /// A guess at each one's work, in links. Those of a large tree lie in a city, and count for more.
+    pub loads: Vec<usize>,
 }
 
 impl Division {
@@ -37,19 +39,23 @@ impl Division {
             Border { sides: links[0], weight: links.len() as f64 * STALE_WEIGHT.powi(age.into()), age }
         };
         let borders = Vec::from_iter(pairs.chunk_by(|a, b| a == b).map(border));
-        let names = gather(&borders, &mut sizes, size);
+        let names = gather(&borders, sizes.clone(), size);
+        let mut loads = vec![0; names.len()];
+        for (&name, size) in names.iter().zip(sizes) {
+            loads[name as usize] += size + size * size.min(2 * CITY_LINKS) / CITY_LINKS;
+        }
         let parted =
             borders.iter().filter(|own| names[own.sides[0] as usize] != names[own.sides[1] as usize]);
         *ages = parted.map(|own| (own.sides, (own.age + 1).min(8))).collect();
 
         let mut order = Vec::from_iter((0..network.roots).filter(|&root| names[root as usize] == root));
-        order.sort_by_key(|&name| Reverse(sizes[name as usize]));
+        order.sort_by_key(|&name| Reverse(loads[name as usize]));
         let (mut numbers, mut members) = (vec![NONE; names.len()], vec![Vec::new(); order.len()]);
         order.iter().zip(0..).for_each(|(&name, number)| numbers[name as usize] = number);
         let district_of =
             Vec::from_iter(owners.into_iter().map(|root| numbers[names[root as usize] as usize]));
         district_of.iter().zip(0..).for_each(|(&district, vertex)| members[district as usize].push(vertex));
-        Self { district_of, members }
+        Self { district_of, members, loads: order.iter().map(|&name| loads[name as usize]).collect() }
     }
 }
 
@@ -60,16 +66,16 @@ struct Border {
     age: u8,
 }
 
-/// For each root, the one that names its district, and has that district's size.
-fn gather(borders: &[Border], sizes: &mut [usize], most: usize) -> Vec<Vertex> {
+/// For each root, the one that names its district.
+fn gather(borders: &[Border], mut sizes: Vec<usize>, most: usize) -> Vec<Vertex> {
     let (mut names, mut borders) = (Vec::from_iter(0..sizes.len() as Vertex), borders.to_vec());
     loop {
         let together =
             |sizes: &[usize], own: &Border| own.sides.map(|side| sizes[side as usize]).iter().sum::<usize>();
-        borders.sort_by_cached_key(|own| Reverse((own.weight / together(sizes, own) as f64).to_bits()));
+        borders.sort_by_cached_key(|own| Reverse((own.weight / together(&sizes, own) as f64).to_bits()));
         let mut mates = vec![NONE; sizes.len()];
         for own in &borders {
-            let ([a, b], size) = (own.sides.map(|side| side as usize), together(sizes, own));
+            let ([a, b], size) = (own.sides.map(|side| side as usize), together(&sizes, own));
             // Two large trees could otherwise never meet.
             let is_lone = |side: usize| names.iter().filter(|&&name| name as usize == side).count() == 1;
             let fits =

@@ -55,6 +55,10 @@ impl Handover {
         self.rebates.len()
     }
 
+    pub fn loads(&self) -> &[usize] {
+        &self.division.loads
+    }
+
     fn district(&self, network: &Network, link: LinkId) -> usize {
         self.division.district_of[network.link(link).head as usize] as usize
     }

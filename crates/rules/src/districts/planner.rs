@@ -80,13 +80,14 @@ impl Planner {
         let (network, checker) = (&self.model.network, self.model.checker()?);
         if pass.posted < pass.handover.count() {
             let next = pass.posted..pass.handover.count().min(pass.posted + crew.threads());
-            let threads = crew.threads() + context.helpers();
-            let links_per_thread = self.size.min(network.links.len().div_ceil(threads));
             let Pass { handover, effort, .. } = &*pass;
+            // A pass ends with its slowest district, so none should take much over a thread's share.
+            let share = handover.loads().iter().sum::<usize>().div_ceil(crew.threads() + context.helpers());
             let make = |district| {
                 let (excerpt, order) =
                     handover.cut_out(district, (network, &checker), (&self.lp, &self.plan), *effort)?;
-                Ok((district, task(&excerpt, &order, links_per_thread)))
+                let load = handover.loads()[district];
+                Ok((district, task(&excerpt, &order, load).wanting((load + share / 2) / share)))
             };
             let tasks =
                 crew.run(|| next.clone().into_par_iter().map(make).collect::<Result<Vec<_>, Failure>>())?;
@@ -113,7 +114,7 @@ impl Planner {
         self.lp.age = if passes == 0 { 0 } else { WARM_AGE + passes };
         let effort = Effort {
             rounds: if passes == 0 { DISTRICT_ROUNDS.0 } else { DISTRICT_ROUNDS.1 + passes / 2 },
-            moves: DISTRICT_MOVES * u64::from(passes + 1).min(16),
+            moves: DISTRICT_MOVES * u64::from(passes + 2).min(32) / 2,
             gap: DISTRICT_GAPS * (self.passes.1 as f64 / self.plan.cost(network) as f64).min(0.002),
             seed: search::mix(self.seed) ^ u64::from(passes),
         };

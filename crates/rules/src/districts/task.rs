@@ -3,7 +3,7 @@
 use crate::blueprint::foreign;
 use crate::crew::{Crew, Stop};
 use crate::forest::Forest;
-use crate::heuristic::{crossover, improved, repaired};
+use crate::heuristic::{improved, repaired};
 use crate::lp::{Lp, SavedLp};
 use crate::model::rejected;
 use crate::network::{LinkId, Network};
@@ -44,12 +44,10 @@ pub struct Order {
     pub effort: Effort,
 }
 
-/// It asks for a thread for so many links.
-pub fn task(excerpt: &Excerpt, order: &Order, links_per_thread: usize) -> Task {
-    let links = order.share.lp.values.len();
+/// Its `load` is a guess at its work, in links.
+pub fn task(excerpt: &Excerpt, order: &Order, load: usize) -> Task {
     Task::new(KIND, vec![Block::new(encode(excerpt)), Block::new(encode(order))])
-        .wanting((links + links_per_thread / 2) / links_per_thread)
-        .lasting(TIME_PER_LINK * links as u32 * order.effort.rounds)
+        .lasting(TIME_PER_LINK * load as u32 * order.effort.rounds)
 }
 
 /// Runs a district's task, or any of the plain solver's.
@@ -98,9 +96,8 @@ fn improve(excerpt: &Excerpt, order: Order, stop: &Stop) -> Result<Option<Share>
     if ceiling - lp.bound > enough {
         let guide = Vec::from_iter(links.iter().map(|&link| lp.values[link as usize]));
         let rounded = repaired(&closed, &guide, stop);
-        let starts = vec![rounded.clone(); rayon::current_num_threads().div_ceil(4)];
-        let best = crossover(&closed, plan, rounded);
-        plan = improved(&closed, (best, &starts), &guide, effort.moves, effort.seed, stop).0;
+        let starts = vec![rounded; rayon::current_num_threads().div_ceil(4)];
+        plan = improved(&closed, (plan, &starts), &guide, effort.moves, effort.seed, stop).0;
     }
     if stop.is_set() {
         return Ok(None);

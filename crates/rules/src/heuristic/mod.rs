@@ -12,6 +12,7 @@ pub use rounding::guide_of_edges;
 use crate::crew::Stop;
 use crate::forest::Forest;
 use crate::network::Network;
+use crate::tuning::RUNS;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
@@ -29,38 +30,48 @@ pub fn repaired(network: &Network, guide: &[f64], stop: &Stop) -> Forest {
 /// Anneals each start where it differs from the guide, and gives `best` what was gained. Also returns the moves tried.
 pub fn improved(
     network: &Network,
-    (mut best, starts): (Forest, &[Forest]),
+    (best, starts): (Forest, &[Forest]),
     guide: &[f64],
     moves_per_link: u64,
     seed: u64,
     stop: &Stop,
 ) -> (Forest, u64) {
-    let anneal = |(index, start): (usize, &Forest)| {
+    let improve = |(index, start): (usize, &Forest)| {
         let mut random = Pcg64Mcg::seed_from_u64(search::mix(seed) ^ index as u64);
-        let (places, windows) = windows::draw(network, start, guide, &mut random);
-        let moves = windows.iter().map(|window| window.focus.len() as u64 * moves_per_link).sum::<u64>();
-        let seed: u64 = random.random();
-        let run = |window: &windows::Window| {
-            let random = Pcg64Mcg::seed_from_u64(seed ^ u64::from(window.name));
-            anneal::anneal(network, start, (&places, window), guide, moves_per_link, random, stop)
-        };
-        let mut forest = start.clone();
-        let annealed: Vec<_> = windows.par_iter().with_max_len(1).map(run).collect();
-        for (window, chosen) in windows.iter().zip(annealed) {
-            window
-                .vertices
-                .iter()
-                .zip(chosen)
-                .for_each(|(&vertex, link)| forest.chosen[vertex as usize] = link);
-        }
-        // Heat spoils the details, which the start had right.
-        (crossover(network, forest.pruned(network), start.clone()), moves)
+        (0..RUNS).take_while(|_| !stop.is_set()).fold((start.clone(), 0), |(own, before), run| {
+            // The last run takes in what the best plan knows.
+            let own = if run + 1 == RUNS { crossover(network, own, best.clone()) } else { own };
+            let (forest, moves) =
+                annealed(network, own, guide, moves_per_link.div_ceil(RUNS), &mut random, stop);
+            (forest, before + moves)
+        })
     };
-    let (mut all_moves, found) =
-        (0, starts.par_iter().with_max_len(1).enumerate().map(anneal).collect::<Vec<_>>());
-    for (forest, moves) in found {
-        best = crossover(network, best, forest);
-        all_moves += moves;
+    let join =
+        |one: (Forest, u64), other: (Forest, u64)| (crossover(network, one.0, other.0), one.1 + other.1);
+    let found = starts.par_iter().with_max_len(1).enumerate().map(improve).reduce_with(join);
+    found.filter(|own| own.0.cost(network) <= best.cost(network)).unwrap_or((best, 0))
+}
+
+fn annealed(
+    network: &Network,
+    start: Forest,
+    guide: &[f64],
+    moves_per_link: u64,
+    random: &mut Pcg64Mcg,
+    stop: &Stop,
+) -> (Forest, u64) {
+    let (places, windows) = windows::draw(network, &start, guide, random);
+    let moves = windows.iter().map(|window| window.focus.len() as u64 * moves_per_link).sum::<u64>();
+    let seed: u64 = random.random();
+    let run = |window: &windows::Window| {
+        let random = Pcg64Mcg::seed_from_u64(seed ^ u64::from(window.name));
+        anneal::anneal(network, &start, (&places, window), guide, moves_per_link, random, stop)
+    };
+    let mut forest = start.clone();
+    let annealed: Vec<_> = windows.par_iter().with_max_len(1).map(run).collect();
+    for (window, chosen) in windows.iter().zip(annealed) {
+        window.vertices.iter().zip(chosen).for_each(|(&vertex, link)| forest.chosen[vertex as usize] = link);
     }
-    (best, all_moves)
+    // Heat spoils the details, which the start had right.
+    (crossover(network, forest.pruned(network), start), moves)
 }

@@ -26,7 +26,7 @@ pub fn draw(
     let owners = forest.owners(network);
     let names = gather(network, &owners, random);
     let places = Vec::from_iter(owners.iter().map(|&root| names[root as usize]));
-    let is_near = near_disputes(network, forest, guide, random.random_range(FOCUS_HOPS));
+    let is_near = near_disputes(network, forest, guide, random.random_range(FOCUS_HOPS).exp2() as u32);
     let mut windows = Vec::from_iter((0..network.roots).map(|name| Window {
         name,
         vertices: Vec::new(),

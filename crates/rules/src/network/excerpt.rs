@@ -1,9 +1,7 @@
 //! The networks of a district: with the ways in from outside for its bound, and without them for its plan.
 
-use super::{FAR, Link, LinkId, NONE, Network, Point, Vertex};
+use super::{FAR, Frontier, Link, LinkId, NONE, Network, Point, Vertex};
 use proof::routes::excerpt::{Excerpt, OUTSIDE};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 impl Network {
     /// It has the excerpt's numbers of vertices, and its order of arcs. The roots must come first.
@@ -60,8 +58,8 @@ impl Network {
         for root in first..self.roots {
             (self.points[root as usize].shortest, self.points[root as usize].nearest_root) = (0, root);
         }
-        let mut heap = BinaryHeap::from_iter((first..self.roots).map(|root| Reverse((0, root))));
-        while let Some(Reverse((distance, vertex))) = heap.pop() {
+        let mut frontier = Frontier::of(first..self.roots);
+        while let Some((distance, vertex)) = frontier.pop() {
             let Point { shortest, nearest_root, .. } = *self.point(vertex);
             let ways = self.first_out[vertex as usize] as usize..self.first_out[vertex as usize + 1] as usize;
             for &id in self.outward[ways].iter().filter(|_| distance == shortest) {
@@ -70,7 +68,7 @@ impl Network {
                 if further < point.shortest && further <= point.limit {
                     (point.shortest, point.nearest_root, self.nearest[head as usize]) =
                         (further, nearest_root, id);
-                    heap.extend((!point.is_group).then_some(Reverse((further, head))));
+                    frontier.push(self, further, head);
                 }
             }
         }

@@ -4,6 +4,9 @@
 
 mod excerpt;
 mod file;
+mod frontier;
+
+pub use frontier::Frontier;
 
 use search::Cost;
 use std::ops::Range;

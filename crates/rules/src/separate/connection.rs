@@ -74,7 +74,10 @@ struct Flows<'a> {
     carrying: Vec<(u32, LinkId)>,
     mark: u32,
     batch: u32,
+    /// What the search has reached, how many of those it has gone on from, and the full links that it has met.
     reached: Vec<Vertex>,
+    done: usize,
+    full: Vec<LinkId>,
     rows: Vec<Cut>,
     work: u64,
 }
@@ -95,8 +98,23 @@ impl<'a> Flows<'a> {
         };
         let (visits, room) =
             (is_joined.iter().map(visit).collect(), values.iter().map(|&own| own as f32).collect());
-        let (carrying, mark, batch, reached, rows, work) = Default::default();
-        Self { network, view, values, tolerance, visits, room, carrying, mark, batch, reached, rows, work }
+        let (carrying, mark, batch, reached, done, full, rows, work) = Default::default();
+        Self {
+            network,
+            view,
+            values,
+            tolerance,
+            visits,
+            room,
+            carrying,
+            mark,
+            batch,
+            reached,
+            done,
+            full,
+            rows,
+            work,
+        }
     }
 
     fn is_source(&self, vertex: Vertex) -> bool {
@@ -123,12 +141,16 @@ impl<'a> Flows<'a> {
     fn serve(&mut self, site: Vertex, demand: f64) {
         self.view.move_to(site);
         let (mut lack, mut cuts, tolerance) = (demand as f32, 0, self.tolerance as f32);
+        self.begin_search(site);
         for _ in 0..MOST_PATHS {
             if lack < tolerance || cuts == NESTED_CUTS || self.is_source(site) {
                 break;
             }
-            match self.search(site) {
-                Some(source) => lack -= self.augment(source, site, lack),
+            match self.search() {
+                Some(source) => {
+                    lack -= self.augment(source, site, lack);
+                    self.begin_search(site);
+                }
                 None if self.cut_off(site) => cuts += 1,
                 None => break,
             }
@@ -150,20 +172,30 @@ impl<'a> Flows<'a> {
         }
     }
 
-    /// Breadth first, to a source. With none, `reached` is the site's side of a cut.
-    fn search(&mut self, site: Vertex) -> Option<Vertex> {
-        // A link with less room is full.
-        let trickle = self.tolerance as f32 / 4.0;
-        self.mark += 1;
+    fn begin_search(&mut self, site: Vertex) {
+        (self.mark, self.done) = (self.mark + 1, 0);
         self.visits[site as usize].mark = self.mark;
         self.reached.clear();
         self.reached.push(site);
-        for index in 0.. {
-            let &vertex = self.reached.get(index)?;
-            self.work += 4;
+        self.full.clear();
+    }
+
+    /// Breadth first, to a source. With none, `reached` is the site's side of a cut, and the search can go on past that.
+    fn search(&mut self) -> Option<Vertex> {
+        // A link with less room is full.
+        let trickle = self.tolerance as f32 / 4.0;
+        while let Some(link) = self.full.pop() {
+            let next = self.view.stride(link).from;
+            if self.reach(next, (link, self.network.link(link).head)) {
+                return Some(next);
+            }
+        }
+        while let Some(&vertex) = self.reached.get(self.done) {
+            (self.done, self.work) = (self.done + 1, self.work + 4);
             for link in self.network.ways_in(vertex) {
-                if self.room[link as usize] > trickle
-                    && let next = self.view.stride(link).from
+                if self.room[link as usize] <= trickle {
+                    self.full.push(link);
+                } else if let next = self.view.stride(link).from
                     && self.reach(next, (link, vertex))
                 {
                     return Some(next);
@@ -211,9 +243,8 @@ impl<'a> Flows<'a> {
 
     /// Returns whether the last search's cut is broken.
     fn cut_off(&mut self, site: Vertex) -> bool {
-        let is_outside = |vertex: Vertex| self.visits[vertex as usize].mark != self.mark;
-        let entering = self.reached.iter().flat_map(|&vertex| self.network.ways_in(vertex));
-        let mut links = Box::from_iter(entering.filter(|&link| is_outside(self.view.stride(link).from)));
+        self.full.retain(|&link| self.visits[self.view.stride(link).from as usize].mark != self.mark);
+        let mut links = Box::<[_]>::from(&self.full[..]);
         links.sort_unstable();
         links.iter().for_each(|&link| self.change_room(link, 1.0));
         let row = Cut { site, links };

@@ -3,7 +3,7 @@
 use super::corridor::{Corridor, Lane};
 use super::streets::{Streets, View};
 use crate::crew::Stop;
-use crate::network::{FAR, LinkId, NONE, Network, Vertex};
+use crate::network::{FAR, Frontier, LinkId, NONE, Network, Vertex};
 use crate::row::Cut;
 use crate::tuning::{
     LATE_SITES, MOST_HITS, NESTED_ROUTE_CUTS, ROUTE_VIOLATION, ROUTE_WORK, SUPPORT, THRESHOLDS,
@@ -13,7 +13,7 @@ use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 
 /// What one round leaves to the next.
 #[derive(Clone, Default)]
@@ -92,29 +92,25 @@ fn candidates(network: &Network, values: &[f64], hits: &Hits, seed: u64) -> Vec<
 fn late_sites(network: &Network, values: &[f64], threshold: f64) -> Vec<(Vertex, i64)> {
     let mut routes = vec![(FAR, NONE); network.points.len()];
     routes[..network.roots as usize].fill((0, NONE));
-    let (mut heap, mut order) =
-        (BinaryHeap::from_iter((0..network.roots).map(|root| Reverse((0, root)))), Vec::new());
-    let mut leaves = Vec::new();
-    while let Some(Reverse((route, vertex))) = heap.pop() {
+    let (mut frontier, mut order) = (Frontier::of(0..network.roots), Vec::new());
+    while let Some((route, vertex)) = frontier.pop() {
         if route > routes[vertex as usize].0 {
             continue;
         }
-        order.push(vertex);
+        order.push((route, vertex));
         for &id in network.ways_out(vertex).iter().filter(|&&id| values[id as usize] > threshold) {
             let link = network.link(id);
             let further = route + i64::from(link.length);
             if further < routes[link.head as usize].0 {
-                let (before, _) = std::mem::replace(&mut routes[link.head as usize], (further, vertex));
-                match network.ways_out(link.head) {
-                    [] => leaves.extend((before == FAR).then_some(link.head)),
-                    _ => heap.push(Reverse((further, link.head))),
-                }
+                routes[link.head as usize] = (further, vertex);
+                frontier.push(network, further, link.head);
             }
         }
     }
     let (mut beyond, mut sites) = (vec![0; routes.len()], Vec::new());
-    for vertex in leaves.into_iter().chain(order.into_iter().rev()).filter(|&vertex| !network.is_root(vertex))
-    {
+    let is_final =
+        |&(route, vertex): &(i64, Vertex)| route == routes[vertex as usize].0 && !network.is_root(vertex);
+    for (_, vertex) in order.into_iter().rev().filter(is_final) {
         let (route, parent) = routes[vertex as usize];
         let lateness = route - network.point(vertex).limit;
         if lateness > beyond[vertex as usize] {

@@ -48,11 +48,13 @@ pub struct View<'a> {
     streets: &'a Streets,
     /// The last links of its own streets, in rising order.
     own: Vec<LinkId>,
+    /// A bit for each of those, by its number modulo 64.
+    sieve: u64,
 }
 
 impl<'a> View<'a> {
     pub fn new(network: &'a Network, streets: &'a Streets) -> Self {
-        Self { network, streets, own: Vec::new() }
+        Self { network, streets, own: Vec::new(), sieve: 0 }
     }
 
     pub fn move_to(&mut self, site: Vertex) {
@@ -68,13 +70,14 @@ impl<'a> View<'a> {
             self.own.extend(self.streets.ends[network.link(way).tail as usize]);
         }
         self.own.sort_unstable();
+        self.sieve = self.own.iter().fold(0, |sieve, link| sieve | 1 << (link % 64));
     }
 
     #[inline]
     pub fn stride(&self, link: LinkId) -> Stride {
-        match self.own.binary_search(&link) {
-            Ok(_) => Stride { from: self.network.link(link).tail, length: self.network.link(link).length },
-            Err(_) => self.streets.strides[link as usize],
+        match self.sieve >> (link % 64) & 1 == 1 && self.own.binary_search(&link).is_ok() {
+            true => Stride { from: self.network.link(link).tail, length: self.network.link(link).length },
+            false => self.streets.strides[link as usize],
         }
     }
 }
