@@ -8,4 +8,4 @@ Class 5. Fixed.
 
 **Fix.** At least those that are due count as held.
 
-**Test.** None. The scene was not made again.
+**Test.** protocol: `a_presolve_that_is_not_listed_as_running_is_counted_as_held`.

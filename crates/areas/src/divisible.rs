@@ -28,7 +28,7 @@ impl Divisible {
         Self { whole, is_forced: true }
     }
 
-    fn is_worth_dividing(&self) -> bool {
+    pub fn is_worth_dividing(&self) -> bool {
         let (graph, sites, settings) = (self.whole.graph(), self.whole.sites(), self.whole.settings());
         let costs = graph.edges().iter().map(|edge| edge.cost).chain(sites.prizes.iter().map(|it| it.cost));
         sites.roots.len() > 1

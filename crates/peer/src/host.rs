@@ -178,6 +178,7 @@ impl Host {
                 *requests = requests.saturating_add(mebibytes(self.library.let_go()));
             }
             Event::Written(id, _) => self.sampler.on_written(*id),
+            Event::Joined(job, _) => drop(self.sampler.joins.remove(job)),
             Event::Leave => self.leaving_since = Some(Instant::now()),
             _ => {}
         }
@@ -260,7 +261,10 @@ impl Host {
                 return self.use_disk(key, Operation::Write(id, value));
             }
             Effect::Read(key) => return self.use_disk(key, Operation::Read),
-            Effect::Join(join) => return self.use_disk(Key::File(join.job), Operation::Join(join)),
+            Effect::Join(join) => {
+                self.sampler.joins.insert(join.job, self.stopwatch.begin(Step::Store, join.job));
+                return self.use_disk(Key::File(join.job), Operation::Join(join));
+            }
             Effect::Cut(cut) => {
                 let events = self.events.clone();
                 tokio::task::spawn_blocking(move || drop(events.blocking_send(Event::Cut(cut.run()))));
@@ -296,6 +300,7 @@ impl Host {
             Effect::Start(id, task) => self.workers.start(id, task),
             Effect::Order(id, order) => self.workers.threads.order(id, order),
             Effect::Load(load) => self.start_load(load),
+            Effect::Free(unused) => drop(tokio::task::spawn_blocking(move || drop(unused))),
             Effect::Measure => self.measure(),
             Effect::Note(note) => self.note(note),
         }

@@ -41,6 +41,8 @@ impl Drop for Lap {
 #[derive(Default)]
 pub struct Sampler {
     writes: HashMap<WriteId, Option<Lap>>,
+    /// Of the files that are being made of their pieces.
+    pub joins: HashMap<JobId, Option<Lap>>,
     /// Since when one write or another has been under way, and for how long that was so before.
     writing_since: Option<Instant>,
     writing: Duration,

@@ -61,8 +61,12 @@ struct Tree {
     tiles: u64,
     rounds: u64,
     tile_us: u64,
+    widest: u64,
+    flips: u64,
     /// Pads the file so that it cannot be compressed below this size.
     ballast_bytes: u32,
+    /// Pads it with so many short lines. With four million a fleet takes it for large.
+    ballast_lines: u32,
 }
 
 pub struct Submission {
@@ -175,14 +179,16 @@ impl Tree {
             rounds: self.rounds,
             tile_us: self.tile_us,
             output_bytes: 0,
-            widest: 0,
-            flips: 0,
+            widest: self.widest,
+            flips: self.flips,
         };
         let mut file = tree.to_string();
         Synthetic::parse(file.as_bytes())?;
         // A history holds its files as text, and a printable character carries 6.5 bits.
         let characters = u64::from(self.ballast_bytes) * 16 / 13;
         file.extend((0..characters).map(|_| random.random_range('!'..='~')));
+        let letter = |at| if at % 4 == 0 { '\n' } else { random.random_range('a'..='z') };
+        file.extend((0..4 * u64::from(self.ballast_lines)).map(letter));
         Ok(file)
     }
 }

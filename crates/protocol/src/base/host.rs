@@ -94,6 +94,8 @@ pub enum Effect {
     Cut(Cut),
     /// Writes the job's file, in order with all else on that key, and answers with [`Event::Joined`].
     Join(Join),
+    /// Frees this on another thread. A country's graph takes a second.
+    Free(Box<dyn Send>),
     /// Once the idle workers have freed all that they held, it answers with [`Event::Measured`].
     Measure,
     Note(Note),

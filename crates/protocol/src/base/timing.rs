@@ -225,6 +225,8 @@ in_beats! {
     reserve_wait = 3 / 10;
     /// A helper keeps a block for this long after its last use, which outlasts a planner's work between two batches.
     block_kept = 30;
+    /// A task that has run for this long gets a second copy on an idle machine. A death then costs no more.
+    dear_task = 3;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.
     slice = 1;
     /// The same where either is new, so that a new job hardly waits.

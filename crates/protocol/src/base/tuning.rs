@@ -302,6 +302,8 @@ pub const OFFERS_PER_TASK: usize = 2;
 pub const HELPERS_FOR_A_DEPUTY: usize = 8;
 /// It stays down to this, since a job's share of the fleet goes up and down with every small job beside it.
 pub const HELPERS_TO_KEEP_A_DEPUTY: usize = 2;
+/// With so many times its threads elsewhere, a large job's planner or deputy has its machine to itself.
+pub const HELPERS_PER_OWN_THREAD: usize = 8;
 /// A helper's thread holds up to so many short tasks, which covers a round trip that is twice as long as one.
 pub const TASKS_PER_THREAD: usize = 3;
 /// The usual time of a task is the running mean of about so many.

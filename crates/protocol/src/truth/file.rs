@@ -276,7 +276,8 @@ impl File {
         if out.now() >= self.instance_needed_until {
             self.no_memory_until = None;
             self.unverified.take_if(|_| out.now() >= self.unverified_until);
-            self.instance.take_if(|_| out.now() >= self.parsed_until);
+            let unused = self.instance.take_if(|_| out.now() >= self.parsed_until);
+            unused.filter(|_| self.is_large).into_iter().for_each(|it| out.emit(Effect::Free(Box::new(it))));
         } else if !may_parse {
             self.no_memory_until = Some(out.now());
         } else if let (Some(bytes), None, false) = (&self.bytes, &self.instance, self.loading)

@@ -4,7 +4,10 @@
 use super::{Synthetic, noise};
 use crate::tasks::{Batch, Block, Output, Task};
 use crate::{Context, Failure, Presolved, Presolver, Slice, mix};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+/// Between looks at the orders.
+const NAP_MICROS: u64 = 20_000;
 
 pub(super) struct Tiled {
     tree: Synthetic,
@@ -51,9 +54,15 @@ impl Presolver for Tiled {
             self.posted = Some((context.board().post(tasks.clone()), tasks));
             return Ok(Slice::Paused);
         };
-        let Some(outputs) = batch.advance(Synthetic::run_task, &|| context.interrupted())? else {
-            return Ok(Slice::Paused);
+        // A simulated planner would finish a wide tile in one step.
+        let outputs = match self.tree.widest > 0 && context.helpers() > 0 {
+            true => batch.outputs().or_else(|| {
+                nap(self.tree.tile_us.min(NAP_MICROS), &|| context.interrupted());
+                None
+            }),
+            false => batch.advance(Synthetic::run_task, &|| context.interrupted())?,
         };
+        let Some(outputs) = outputs else { return Ok(Slice::Paused) };
         if !outputs.into_iter().eq(tasks.iter().map(output_of)) {
             return Ok(Slice::Done(Presolved::Infeasible));
         }
@@ -77,6 +86,19 @@ impl Presolver for Tiled {
     }
 }
 
+/// Returns whether it slept to the end.
+fn nap(micros: u64, interrupted: &dyn Fn() -> bool) -> bool {
+    let end = Instant::now() + Duration::from_micros(micros);
+    while !interrupted() {
+        let left = end.saturating_duration_since(Instant::now());
+        std::thread::sleep(left.min(Duration::from_micros(NAP_MICROS)));
+        if left.as_micros() <= NAP_MICROS.into() {
+            return true;
+        }
+    }
+    false
+}
+
 fn output_of(task: &Task) -> Output {
     let hash = task.inputs().iter().fold(0, |hash, block| mix(hash ^ block.name().short()));
     let length = task.inputs().last().and_then(|own| own.bytes().last_chunk()).copied();
@@ -97,10 +119,6 @@ impl Synthetic {
     pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
         let micros = task.inputs().last().and_then(|own| own.bytes().first_chunk());
         let micros = micros.ok_or_else(|| Failure("not a synthetic task".into()))?;
-        if interrupted() {
-            return Ok(None);
-        }
-        std::thread::sleep(Duration::from_micros(u64::from_le_bytes(*micros) / task.threads() as u64));
-        Ok(Some(output_of(task)))
+        Ok(nap(u64::from_le_bytes(*micros) / task.threads() as u64, interrupted).then(|| output_of(task)))
     }
 }

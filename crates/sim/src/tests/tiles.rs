@@ -46,7 +46,7 @@ fn a_fleet_shares_a_round() {
 
 #[test]
 fn a_task_that_wants_eight_threads_gets_them_or_all_that_a_machine_has() {
-    // Four rounds of 310 tiles of a second, and ten of eight seconds. The planner's own thread takes a second for either.
+    // Four rounds of 310 tiles of a second, and ten of eight seconds.
     let seconds = |site: &[usize]| {
         let tree = Synthetic { tiles: 320, rounds: 4, widest: 8, ..Synthetic::new(1, 2) };
         let mut fleet = Stage::of_shape(&[site; 3], TILE * 10, vec![Subject::synthetic(tree, 1, 0)]);
@@ -56,6 +56,24 @@ fn a_task_that_wants_eight_threads_gets_them_or_all_that_a_machine_has() {
     let mixed = [[8; 10], [1; 10]].concat();
     let [eight, mixed, two, one] = [&[8; 10][..], &mixed, &[2; 40], &[1; 80]].map(seconds);
     assert!(eight.max(mixed) < 20.0 && (22.0..30.0).contains(&two) && one > 36.0);
+}
+
+#[test]
+fn a_long_task_on_an_idle_fleet_loses_seconds_with_its_machine_and_not_its_work() {
+    // One tile takes a minute, and the other 31 a second.
+    let tree = Synthetic { tiles: 32, widest: 60, ..Synthetic::new(1, 2) };
+    for victim in 0..2 {
+        let mut fleet = Stage::new(3, 6, TILE * 10, vec![Subject::synthetic(tree, 1, 0)]);
+        let planner = fleet.ranked[5];
+        fleet.submit(planner, 0..1);
+        fleet.wait(50.0);
+        let works =
+            |&it: &usize| it != planner && fleet.world.machines[it].process.as_ref().unwrap().workers() > 0;
+        let busy = Vec::from_iter(fleet.world.live().filter(works));
+        assert_eq!(busy.len(), 2);
+        fleet.world.crash(busy[victim], Damage::Wiped);
+        assert!(fleet.seconds_to_optimum() < 20.0);
+    }
 }
 
 #[test]

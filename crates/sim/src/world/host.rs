@@ -234,7 +234,7 @@ impl World {
                     self.schedule(machine, time * self.machines[machine].slowdown, Input::Event(event));
                 }
                 Effect::Delete(key) => self.use_disk(machine, key, Operation::Delete),
-                Effect::DiscardProof(_) => {}
+                Effect::DiscardProof(_) | Effect::Free(_) => {}
                 Effect::Measure => answers.push(Event::Measured(self.machines[machine].ballast)),
                 Effect::Start(worker, task) => self.start(machine, worker, task),
                 Effect::Order(worker, order) => self.order(machine, worker, order),

@@ -7,7 +7,7 @@
 use super::Pool;
 use super::deputies::{Deputy, Duty};
 use super::division::threads_elsewhere;
-use super::means::within_memory;
+use super::means::{has_machine_to_itself, within_memory};
 use super::task::Task;
 use super::tasks::dispatch::Dispatch;
 use super::workers::{Slot, State};
@@ -100,7 +100,7 @@ impl Pool {
             && self.takes_presolves()
     }
 
-    /// It takes one thread, beside any other work. Returns whether this peer has such a duty.
+    /// It runs beside any other work, on one thread unless the fleet can spare the machine. Returns whether this peer has such a duty.
     pub(super) fn deputise(&mut self, jobs: &mut Jobs, out: &mut Outbox) -> bool {
         let Some(duty) = &self.deputies.duty else { return false };
         let (id, helpers) = (duty.job, duty.appointment.helpers as usize);
@@ -109,7 +109,8 @@ impl Pool {
             return false;
         };
         self.standby = Some(id);
-        let wanted = within_memory(job, 1, helpers, out);
+        let threads = if has_machine_to_itself(job, helpers, out) { out.threads() } else { 1 };
+        let wanted = within_memory(job, threads, helpers, out);
         for slot in self.workers.iter_mut().filter(|slot| slot.state() == State::Standby) {
             match &mut slot.task {
                 _ if slot.job != id => slot.abort(out),

@@ -1,6 +1,7 @@
 //! What the pool does for tasks: it hands its own out, and runs other peers'.
 
 use super::Pool;
+use super::means::has_machine_to_itself;
 use super::task::{Errand, Task};
 use super::tasks::Exchange;
 use super::tasks::dispatch::Dispatch;
@@ -220,7 +221,10 @@ impl Pool {
     pub(super) fn start_tasks(&mut self, is_queue_served: bool, jobs: &mut Jobs, out: &mut Outbox) {
         for id in Vec::from_iter(self.exchange.dispatches.keys().copied()) {
             let rests = self.exchange.errands.get(&(id, out.me())).is_some_and(|it| it.is_resting(out));
+            let helpers = self.helpers_of(id);
+            self.exchange.dispatches.entry(id).and_modify(|it| it.threads = helpers);
             while !rests
+                && !jobs.get(id).is_some_and(|job| has_machine_to_itself(job, helpers, out))
                 && !self.workers.stands_by_for(id)
                 && let Some(task) = self.exchange.dispatches[&id].next_for_own_thread(out)
                 && self.make_room_for_task(id, is_queue_served, jobs, out)
@@ -276,7 +280,8 @@ impl Pool {
             .saturating_sub(self.threads_in_pools(None));
         let mut left = for_errands;
         for key @ (id, planner) in self.planners_by_draw(jobs, out) {
-            let job = jobs.get(id).filter(|job| self.may_run_tasks(job, jobs));
+            let is_free = |job: &&Job| !has_machine_to_itself(job, self.helpers_of(id), out);
+            let job = jobs.get(id).filter(|job| self.may_run_tasks(job, jobs)).filter(is_free);
             let threads = job.map_or(0, |job| {
                 // Those that borrow take turns, so each needs tasks at hand.
                 let left = if self.borrowing.contains(&id) { for_errands } else { left };

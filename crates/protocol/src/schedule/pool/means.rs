@@ -6,7 +6,7 @@ use super::task::{Errand, Task};
 use super::workers::Slot;
 use crate::base::outbox::Outbox;
 use crate::base::task::Means;
-use crate::base::tuning::PRESOLVE_THREADS_PER_FIT;
+use crate::base::tuning::{HELPERS_PER_OWN_THREAD, PRESOLVE_THREADS_PER_FIT};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Order};
@@ -66,6 +66,15 @@ impl Pool {
         {}
     }
 
+    /// Those of other peers, as the job's presolve here is told.
+    pub(super) fn helpers_of(&self, job: JobId) -> usize {
+        let helpers = |slot: &Slot| match slot.task {
+            Task::Presolve { means, .. } if slot.job == job && !slot.is_aborted() => Some(means.helpers),
+            _ => None,
+        };
+        self.workers.iter().find_map(helpers).unwrap_or(0)
+    }
+
     /// What presolves and tasks use beyond their workers' own threads, `except` for that job's presolve.
     pub fn threads_in_pools(&self, except: Option<JobId>) -> usize {
         let more = |slot: &Slot| match slot.task {
@@ -75,6 +84,12 @@ impl Pool {
         };
         self.workers.iter().map(more).sum()
     }
+}
+
+/// The whole fleet waits for the steps between a large job's batches, and its graph may fill the memory. So with that many
+/// helpers none of its tasks runs beside it.
+pub fn has_machine_to_itself(job: &Job, helpers: usize, out: &Outbox) -> bool {
+    job.fit.is_large() && helpers >= HELPERS_PER_OWN_THREAD * out.config().threads
 }
 
 /// Threads that begin together each take a share of the job's needs before they can be stopped. And a presolve that is

@@ -1,21 +1,20 @@
 //! The planner's side: which helper runs which task.
 //!
 //! All of it is hints. Helpers of the planner's own site come first. A task whose lease runs out is given again, and one
-//! that is slow is given to a second helper as well, once none is left to begin.
+//! that is slow is given to a second helper as well, once none is left to begin. So is one that would be dear to lose, while
+//! half of the fleet is idle (journal/large-jobs.md).
 
 use super::leases::{Helper, Lease, Pace};
 use super::offers::offer;
-use crate::base::message::{Body, Input, Tasks};
+use super::shipping::{Shipping, enclosures};
+use crate::base::message::{Body, Tasks};
 use crate::base::outbox::Outbox;
-use crate::base::tuning::{
-    ABROAD_BLOCK_BYTES_PER_SECOND, ABROAD_BYTES_PER_SECOND, GATEWAYS, LARGEST_ENCLOSED_BLOCK,
-    SLOW_TASK_FACTOR, SMALL_BLOCK_BYTES, TASKS_PER_THREAD,
-};
+use crate::base::tuning::{GATEWAYS, SLOW_TASK_FACTOR, TASKS_PER_THREAD};
 use crate::overlay::Overlay;
-use crate::truth::blocks::{Blocks, id_of};
+use crate::truth::blocks::Blocks;
 use crate::truth::{Job, Jobs};
-use crate::{JobId, MAX_BLOB_BYTES, PeerId, Time};
-use search::tasks::{Block, Name, Task};
+use crate::{JobId, PeerId, Time};
+use search::tasks::{Name, Task};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,16 +30,20 @@ pub struct Dispatch {
     serial: u64,
     /// This peer is among them, for its own threads.
     helpers: BTreeMap<PeerId, Helper>,
-    /// For each block that is sent by name, those who were told to fetch it, in that order.
-    receivers: BTreeMap<Name, Vec<PeerId>>,
+    shipping: Shipping,
     /// When the batch was posted.
     began: Time,
     pace: Pace,
     offered: Option<Time>,
+    recalled: Time,
     /// When to ask the other sites what earlier jobs have left. A site with threads for all tasks is quicker without.
     asks_abroad: Option<Time>,
     /// Who ran which for the last planner, until this one has posted it too.
     inherited: BTreeMap<Name, PeerId>,
+    /// Of the fleet, as its presolve is told.
+    pub threads: usize,
+    /// Those of the machine that has most.
+    widest: usize,
     /// Whether another peer has been given any task.
     pub has_shared: bool,
 }
@@ -84,21 +87,16 @@ impl Dispatch {
         );
         self.ask_for_outputs(&holders, tasks.iter().map(Task::name), out);
         self.asks_abroad = Some(out.now() + out.timing.steal());
+        self.widest =
+            overlay.roster.all().filter(|it| !it.is_lost(out)).map(|it| it.threads()).max().unwrap_or(1);
         if self.open.is_empty() {
             (self.began, self.pace.usual, self.offered) = (out.now(), None, None);
         }
-        let mut uses = BTreeMap::<Name, usize>::new();
-        tasks.iter().flat_map(Task::inputs).for_each(|block| *uses.entry(block.name()).or_default() += 1);
-        let is_enclosed = |block: &Block| {
-            block.bytes().len()
-                <= if uses[&block.name()] > 1 { SMALL_BLOCK_BYTES } else { LARGEST_ENCLOSED_BLOCK }
-        };
-        for task in tasks {
+        for (is_enclosed, task) in enclosures(&tasks).into_iter().zip(tasks) {
             if !self.open.contains_key(&task.name()) {
                 self.serial += 1;
                 let place = (Reverse(task.guess()), self.serial);
                 self.waiting.insert(place, task.name());
-                let is_enclosed = task.inputs().iter().map(is_enclosed).collect();
                 self.open.insert(
                     task.name(),
                     Open {
@@ -145,7 +143,7 @@ impl Dispatch {
             let Some(helper) = self.helpers.get_mut(&holder) else { continue };
             match helper.held.remove(&name) {
                 Some(lease) if Some(holder) == author => {
-                    self.pace.note(&open.task, out.since(lease.given));
+                    self.pace.note(&open.task, out.since(lease.given), lease.threads);
                     helper.heard = out.now();
                 }
                 _ if holder != out.me() => out.send(holder, Body::Tasks(self.job, Tasks::Withdraw(name))),
@@ -222,8 +220,9 @@ impl Dispatch {
     pub fn next_for_own_thread(&self, out: &mut Outbox) -> Option<Task> {
         let me = out.me();
         let mut is_due = |open: &Open| {
-            (open.is_awaited && open.task.threads() <= out.threads().max(1))
-                || out.is_due(open.posted + out.timing.steal())
+            let suits = open.task.threads().min(self.widest) <= out.threads().max(1);
+            let wait = if suits { out.timing.steal() } else { out.timing.retry() };
+            (open.is_awaited && suits) || out.is_due(open.posted + wait)
         };
         let next = self.waiting.values().copied().find(|name| is_due(&self.open[name]));
         let next =
@@ -262,6 +261,7 @@ impl Dispatch {
                 }
             }
         }
+        self.recall_second_copies(out);
         let tasks = self.waiting.len() + slow.len();
         if tasks > 0 && self.offered.is_none_or(|last| out.is_due(last + out.timing.retry())) {
             self.offered = Some(out.now());
@@ -271,8 +271,25 @@ impl Dispatch {
         }
     }
 
+    /// Those of tasks that come with a guess may run for minutes, so they make way for any that has waited for a thread.
+    fn recall_second_copies(&mut self, out: &mut Outbox) {
+        let first = self.waiting.values().next().map(|name| &self.open[name]);
+        if first.is_none_or(|it| {
+            it.task.guess().is_none() || !out.is_due(it.posted.max(self.recalled) + out.timing.retry())
+        }) {
+            return;
+        }
+        let second =
+            |(&name, open): (&Name, &Open)| Some((name, *open.holders.get(1).filter(|&&it| it != out.me())?));
+        for (name, peer) in Vec::from_iter(self.open.iter().filter_map(second).take(self.waiting.len())) {
+            self.release(name, peer);
+            out.send(peer, Body::Tasks(self.job, Tasks::Withdraw(name)));
+        }
+        self.recalled = out.now();
+    }
+
     /// The helper for a task that may want several threads, which is `first` unless another has more for it.
-    /// The first to answer an offer may be the smallest, so a new task waits a moment for all that it wants.
+    /// The first to answer an offer may be the smallest, so a new task waits a little for a larger one, if there is any.
     fn roomiest(
         &self,
         name: Name,
@@ -285,7 +302,8 @@ impl Dispatch {
         let others = able.iter().map(|&(peer, _)| peer).take_while(|_| wanted > 1);
         let others = others.filter(|&peer| self.suits(&name, peer, out));
         let best = [first].into_iter().chain(others).min_by_key(room)?;
-        (self.helpers[&best].threads >= wanted || out.is_due(posted + out.timing.moment())).then_some(best)
+        (self.helpers[&best].threads >= wanted.min(self.widest) || out.is_due(posted + out.timing.retry()))
+            .then_some(best)
     }
 
     /// Those that one peer has held for too long, once none is waiting.
@@ -293,11 +311,16 @@ impl Dispatch {
         if self.pace.usual.is_none() || !self.waiting.is_empty() {
             return Vec::new();
         }
+        let mut spare = (self.threads / 2).saturating_sub(self.helpers.values().map(Helper::load).sum());
         let is_slow = |(name, lease): &(&Name, &Lease)| {
             let Open { task, holders, .. } = &self.open[name];
-            let expected = self.pace.expected(task).filter(|_| holders.len() == 1);
-            let patience = expected.map(|it| it.saturating_mul(SLOW_TASK_FACTOR).max(out.timing.moment()));
-            patience.is_some_and(|patience| out.is_due(lease.given.saturating_add(patience)))
+            let expected = self.pace.expected(task, lease.threads).filter(|_| holders.len() == 1);
+            let Some(patience) = expected.map(|it| it.saturating_mul(SLOW_TASK_FACTOR)) else { return false };
+            let is_dear = task.guess().is_some()
+                && spare >= lease.threads
+                && out.is_due(lease.given + out.timing.dear_task());
+            spare -= if is_dear { lease.threads } else { 0 };
+            is_dear || out.is_due(lease.given.saturating_add(patience.max(out.timing.moment())))
         };
         self.helpers.values().flat_map(|helper| &helper.held).filter(is_slow).map(|(&name, _)| name).collect()
     }
@@ -311,51 +334,20 @@ impl Dispatch {
     }
 
     fn suits(&self, name: &Name, peer: PeerId, out: &Outbox) -> bool {
-        self.open[name].holders != [peer] && self.is_worth_sending(name, peer, out)
-    }
-
-    fn is_worth_sending(&self, name: &Name, peer: PeerId, out: &Outbox) -> bool {
-        let Open { task, is_enclosed, posted, .. } = &self.open[name];
-        let sizes = task.inputs().iter().map(|block| block.bytes().len());
-        let enclosed: usize = sizes.clone().zip(is_enclosed).filter(|it| *it.1).map(|it| it.0).sum();
-        let time = self.pace.expected(task).unwrap_or(out.since(self.began)).max(out.timing.moment());
-        // A named block crosses once for the whole site, so it may take as long as the batch has.
-        let is_there = |block: &&Block| {
-            self.receivers.get(&block.name()).is_some_and(|all| all.iter().any(|it| it.site == peer.site))
-        };
-        let missing: usize = task.inputs().iter().filter(|it| !is_there(it)).map(|it| it.bytes().len()).sum();
-        let so_far = time.max(out.since(*posted));
-        let repays = enclosed as f64 <= ABROAD_BYTES_PER_SECOND * time.as_secs_f64()
-            && missing as f64 <= ABROAD_BLOCK_BYTES_PER_SECOND * so_far.as_secs_f64();
-        sizes.max() <= Some(MAX_BLOB_BYTES) && (!out.is_abroad(peer) || repays)
+        let Open { task, is_enclosed, posted, holders, .. } = &self.open[name];
+        let expected = self.pace.expected(task, self.helpers[&peer].room_for(task.threads()).1.max(1));
+        let time = expected.unwrap_or(out.since(self.began)).max(out.timing.moment());
+        *holders != [peer]
+            && self.shipping.is_worth_it(peer, task, is_enclosed, (time, out.since(*posted)), out)
     }
 
     fn give(&mut self, name: Name, peer: PeerId, blocks: &mut Blocks, out: &mut Outbox) {
         self.hold(name, peer, out);
         self.has_shared = true;
         let Open { task, is_enclosed, .. } = &self.open[&name];
-        let input = |(block, &is_enclosed): (&Block, &bool)| {
-            if is_enclosed {
-                return Input::Enclosed(block.bytes().to_vec().into());
-            }
-            blocks.keep(self.job, id_of(block), block.clone(), out);
-            let source = source_for(peer, self.receivers.entry(block.name()).or_default(), out);
-            Input::Named { id: id_of(block), source }
-        };
-        let inputs = task.inputs().iter().zip(is_enclosed).map(input).collect();
+        let inputs = self.shipping.inputs((self.job, peer), task, is_enclosed, blocks, out);
         let threads = self.helpers[&peer].held[&name].threads as u32;
         let give = Tasks::Give { boot: out.config().boot(), name, kind: task.kind().into(), inputs, threads };
         out.send(peer, Body::Tasks(self.job, give));
     }
-}
-
-/// The parent of `peer` in a binary tree of the block's receivers in its site, whose root fetches from the planner.
-fn source_for(peer: PeerId, receivers: &mut Vec<PeerId>, out: &Outbox) -> PeerId {
-    if !receivers.contains(&peer) {
-        receivers.push(peer);
-    }
-    let earlier =
-        receivers.iter().take_while(|&&other| other != peer).filter(|other| other.site == peer.site);
-    let parent = earlier.clone().count().checked_sub(1).and_then(|before| earlier.clone().nth(before / 2));
-    parent.copied().unwrap_or(out.me())
 }

@@ -42,23 +42,24 @@ impl Helper {
 pub struct Pace {
     /// Of the present batch.
     pub usual: Option<Duration>,
-    /// Of the tasks that came with a guess, and of those guesses.
+    /// Of the tasks that came with a guess, on all their threads together, and of those guesses.
     guessed: Option<[Duration; 2]>,
 }
 
 impl Pace {
-    pub fn note(&mut self, task: &Task, time: Duration) {
+    pub fn note(&mut self, task: &Task, time: Duration, threads: usize) {
         let mean = |old: Duration, new| (old * (TASKS_PER_MEAN - 1) + new) / TASKS_PER_MEAN;
         self.usual = Some(self.usual.map_or(time, |usual| mean(usual, time)));
         if let Some(guess) = task.guess() {
-            let [times, guesses] = self.guessed.unwrap_or([time, guess]);
-            self.guessed = Some([mean(times, time), mean(guesses, guess)]);
+            let work = time * threads as u32;
+            let [works, guesses] = self.guessed.unwrap_or([work, guess]);
+            self.guessed = Some([mean(works, work), mean(guesses, guess)]);
         }
     }
 
-    pub fn expected(&self, task: &Task) -> Option<Duration> {
+    pub fn expected(&self, task: &Task, threads: usize) -> Option<Duration> {
         let Some(guess) = task.guess() else { return self.usual };
-        let ratio = self.guessed.map_or(1.0, |[times, guesses]| times.div_duration_f64(guesses));
-        Duration::try_from_secs_f64(guess.as_secs_f64() * ratio).ok()
+        let ratio = self.guessed.map_or(1.0, |[works, guesses]| works.div_duration_f64(guesses));
+        Duration::try_from_secs_f64(guess.as_secs_f64() * ratio / threads as f64).ok()
     }
 }

@@ -7,6 +7,7 @@ pub(super) mod dispatch;
 pub(super) mod errands;
 mod leases;
 pub(super) mod offers;
+mod shipping;
 
 use crate::{JobId, PeerId};
 use dispatch::Dispatch;
