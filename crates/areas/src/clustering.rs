@@ -1,23 +1,32 @@
 //! Which exchanges share an area. A border through a town is dear to price, and one between towns is cheap.
 
-use crate::forest::leader;
+use crate::forest::{join, leader};
 use crate::map::Map;
-use crate::tuning::{LEAST_DENSITY, MOST_SITES, SITES_PER_THREAD, USEFUL_THREADS};
+use crate::tuning::{
+    LEAST_DENSITY, MOST_SITES, SITES_PER_GROWTH, SITES_PER_THREAD, SMALL_AREA, USEFUL_THREADS,
+};
 use crate::watershed::{Area, Watershed};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use std::collections::BinaryHeap;
+use search::Cost;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 
-/// Each exchange's area, and how many sites each area has. `threads` are those of one machine, and of all.
-/// The densest borders go first, as long as no area would hold up a round. With no threads, all borders stay.
-pub fn areas(map: &Map, watershed: &Watershed, threads: Option<[usize; 2]>) -> (Vec<Area>, Vec<usize>) {
-    let count = map.exchanges().len();
-    let mut sites = vec![1; count];
+/// How many sites an area of several exchanges may have, with so many threads on one machine, and on all.
+pub fn most_sites(sites: usize, [own, all]: [usize; 2]) -> usize {
+    (sites * own.min(USEFUL_THREADS) / all).max(own * SITES_PER_THREAD).min(MOST_SITES)
+}
+
+/// By the area's number.
+pub fn sites(map: &Map, watershed: &Watershed) -> Vec<usize> {
+    let mut sites = vec![0; map.exchanges().len()];
     map.vertices().filter(|&at| map.prize(at) > 0).for_each(|at| sites[watershed.area(at) as usize] += 1);
-    let most_sites = threads.map_or(0, |[own, all]| {
-        let share = sites.iter().sum::<usize>() * own.min(USEFUL_THREADS) / all;
-        share.max(own * SITES_PER_THREAD).min(MOST_SITES)
-    });
+    sites
+}
+
+/// The pairs of areas that should merge, in order. The densest borders go first, as long as no area gets over `most_sites`.
+pub fn dense_borders(map: &Map, watershed: &Watershed, most_sites: usize) -> Vec<[Area; 2]> {
+    let (count, mut sites) = (map.exchanges().len(), sites(map, watershed));
     let sides = map.graph().edges().par_iter().map(|edge| edge.ends.map(|end| watershed.area(end)));
     let mut borders = vec![FxHashMap::<Area, usize>::default(); count];
     for [a, b] in sides.filter(|[a, b]| a != b).collect::<Vec<_>>() {
@@ -33,14 +42,15 @@ pub fn areas(map: &Map, watershed: &Watershed, threads: Option<[usize; 2]>) -> (
         Vec::from_iter(borders[area as usize].iter().map(offer))
     };
     let mut queue = BinaryHeap::from_iter((0..count as Area).flat_map(|area| offers(area, &borders, &sites)));
-    let mut leaders = Vec::from_iter(0..count as Area);
+    let mut merges = Vec::new();
     while let Some((offered, [kept, gone])) = queue.pop().filter(|&(density, _)| density >= LEAST_DENSITY) {
         let both = [kept, gone].map(|it| sites[it as usize]);
         let is_current = borders[kept as usize].get(&gone).is_some_and(|&it| density(it, both) == offered);
         if !is_current || both[0] + both[1] > most_sites {
             continue;
         }
-        (leaders[gone as usize], sites[kept as usize]) = (kept, both[0] + both[1]);
+        merges.push([kept, gone]);
+        sites[kept as usize] = both[0] + both[1];
         for (other, edges) in std::mem::take(&mut borders[gone as usize]) {
             borders[other as usize].remove(&gone);
             if other != kept {
@@ -50,6 +60,36 @@ pub fn areas(map: &Map, watershed: &Watershed, threads: Option<[usize; 2]>) -> (
         }
         queue.extend(offers(kept, &borders, &sites));
     }
-    let sites = (0..count).filter(|&it| leaders[it] as usize == it).map(|it| sites[it]).collect();
-    ((0..count as Area).map(|area| leader(&mut leaders, area)).collect(), sites)
+    merges
+}
+
+/// How many sites each area has, and may come to have. Left to itself a city would swallow all round it.
+pub struct Room(Vec<[usize; 2]>);
+
+impl Room {
+    pub fn new(map: &Map, watershed: &Watershed, most_sites: usize) -> Self {
+        let limit = |sites: usize| (sites + sites / SITES_PER_GROWTH).max(SMALL_AREA).min(most_sites);
+        Self(sites(map, watershed).into_iter().map(|own| [own, limit(own)]).collect())
+    }
+
+    /// The pairs of areas that should merge, of those between which moves would gain so much. The greatest gains go first.
+    pub fn tempting_borders(&mut self, gains: Vec<([Area; 2], Cost)>) -> Vec<[Area; 2]> {
+        let mut borders = BTreeMap::<[Area; 2], Cost>::new();
+        gains
+            .into_iter()
+            .for_each(|([a, b], gain)| *borders.entry([a.min(b), a.max(b)]).or_default() += gain);
+        let mut borders = Vec::from_iter(borders);
+        borders.sort_by_key(|&(_, gain)| Reverse(gain));
+        let mut leaders = Vec::from_iter(0..self.0.len() as Area);
+        let merge = |(sides, _): ([Area; 2], Cost)| {
+            let sides = sides.map(|side| leader(&mut leaders, side));
+            let [a, b] = sides.map(|side| self.0[side as usize]);
+            let (sites, limit) = (a[0] + b[0], a[1].max(b[1]));
+            (sites <= limit && join(&mut leaders, sides)).then(|| {
+                self.0[sides[0].min(sides[1]) as usize] = [sites, limit];
+                sides
+            })
+        };
+        borders.into_iter().filter_map(merge).collect()
+    }
 }

@@ -238,16 +238,28 @@ impl Division {
         moves.iter().for_each(|&id| self.pool.drop_move(id));
     }
 
-    /// For a conflict that no better plan has ended.
-    pub fn merge(&mut self, conflict: &Conflict) {
-        let Some(areas) = conflict.border.map(|ends| ends.map(|end| self.watershed.area(end))) else {
-            return;
+    /// The areas on the two sides of a conflict.
+    pub fn sides(&self, conflict: &Conflict) -> Option<[Area; 2]> {
+        conflict.border.map(|ends| ends.map(|end| self.watershed.area(end))).filter(|[a, b]| a != b)
+    }
+
+    /// For each move that pays, the two sides of a border that it crosses, and its gain.
+    pub fn temptations(&self) -> Vec<([Area; 2], Cost)> {
+        let paying =
+            self.unstopped.iter().map(|&id| (id, self.pool.slack(id))).filter(|&(_, slack)| slack < 0);
+        let crossing = |(id, slack): (MoveId, i64)| {
+            let entry = self.pool.get(id).entries.first()?;
+            Some(([entry.head, entry.new].map(|end| self.watershed.area(end)), slack.unsigned_abs()))
         };
-        if areas[0] == areas[1] {
+        paying.filter_map(crossing).collect()
+    }
+
+    pub fn merge(&mut self, pairs: &[[Area; 2]]) {
+        if pairs.is_empty() {
             return;
         }
-        tracing::debug!(?areas, "merged");
-        self.watershed.merge(areas);
+        tracing::debug!(count = pairs.len(), "merged");
+        self.watershed.merge(pairs);
         for id in self.pool.all_moves() {
             let area = |vertex| self.watershed.area(vertex);
             if self.pool.get(id).entries.iter().any(|entry| area(entry.head) == area(entry.new)) {
@@ -255,5 +267,8 @@ impl Division {
             }
         }
         self.retire(self.pool.all_subtours());
+        // A window within an area could find only what the area will.
+        let Self { stirred, watershed, map, pool, .. } = self;
+        stirred.retain(|&at| watershed.is_on_border(map, at) || pool.priced_at(at).next().is_some());
     }
 }

@@ -58,6 +58,8 @@ pub struct Pace {
     /// How long the next should take.
     pub slice: Duration,
     pub threads: usize,
+    /// Of an area with several exchanges.
+    pub most_sites: usize,
 }
 
 pub struct Allowance {
@@ -74,9 +76,9 @@ pub fn guess(sites: usize) -> Duration {
 }
 
 impl Pace {
-    pub fn new(sites: &[usize], threads: usize) -> Self {
+    pub fn new(sites: &[usize], threads: usize, most_sites: usize) -> Self {
         let slice = sites.iter().copied().map(guess).sum::<Duration>() / threads as u32;
-        Self { rounds: 0, slice: slice.max(LEAST_TIME), threads }
+        Self { rounds: 0, slice: slice.max(LEAST_TIME), threads, most_sites }
     }
 
     /// A try that ends before the solver has saved its state is lost, so no slice is shorter than the last round.
@@ -92,7 +94,7 @@ impl Pace {
     pub fn terms(&self, tolerance: Cost) -> Terms {
         let time = LEAST_TIME.max(self.slice.mul_f64(REHEARSAL_PER_SLICE[usize::from(self.rounds > 0)]));
         let patience = MOST_WINDOW_PATIENCE.min(1 + 2 * self.rounds);
-        Terms { until: Instant::now() + time, tolerance, patience }
+        Terms { until: Instant::now() + time, tolerance, patience, most_sites: self.most_sites }
     }
 
     /// For areas with so many sites, and these gaps if they are hard. The hard ones share what the others leave of the slice.

@@ -72,24 +72,26 @@ impl Planner {
         let (born, held) = (Instant::now(), context.best());
         let (own, all) = (pool.current_num_threads(), threads(context, pool));
         let settings = settings(&instance);
-        let (division, sites) = beside(pool, context, |interrupted| {
+        let (division, most_sites) = beside(pool, context, |interrupted| {
             let map = Map::new(instance);
             let held = held.and_then(|best| Forest::of_solution(&map, &best));
             let forest = held.or_else(|| sketch::first_plan(&map, settings, interrupted))?;
             tracing::debug!(cost = forest.cost(), at = ?born.elapsed(), "first plan");
             let apart = (0..map.exchanges().len() as u32).collect();
             let mut division = Division::new(map, forest, apart, Vec::new());
-            let threads = limits.may_cluster.then_some([own, all]);
-            let (areas, sites) = clustering::areas(&division.map, &division.watershed, threads);
-            division.watershed.regroup(areas);
-            Some((division, sites))
+            let count = clustering::sites(&division.map, &division.watershed).iter().sum();
+            let most_sites = if limits.may_cluster { clustering::most_sites(count, [own, all]) } else { 0 };
+            division.merge(&clustering::dense_borders(&division.map, &division.watershed, most_sites));
+            Some((division, most_sites))
         })??;
+        let mut sites = clustering::sites(&division.map, &division.watershed);
+        sites.retain(|&count| count > 0);
         let largest = sites.iter().copied().max()?;
         tracing::debug!(areas = sites.len(), largest, at = ?born.elapsed(), "divided");
         if largest as f64 > limits.most_share * sites.iter().sum::<usize>() as f64 {
             return None;
         }
-        let mut own = Self::new(division, Knowledge::default(), Pace::new(&sites, all), limits);
+        let mut own = Self::new(division, Knowledge::default(), Pace::new(&sites, all, most_sites), limits);
         (own.born, own.is_new) = (born, true);
         pool.install(|| own.rehearse(own.division.forest.cost() / COST_PER_FIRST_TEMPTATION));
         Some(own)
@@ -152,6 +154,8 @@ impl Planner {
     fn rehearse(&mut self, tolerance: Cost) {
         let is_new = std::mem::take(&mut self.is_new);
         if is_new {
+            let Division { map, watershed, .. } = &self.division;
+            self.division.merge(&clustering::dense_borders(map, watershed, self.pace.most_sites));
             self.division.stir_borders();
         }
         self.stage = Stage::Rehearsing(Rehearsal::new(is_new, self.pace.terms(tolerance)), None);

@@ -1,5 +1,6 @@
 //! Small windows along the borders find most of an area's moves, at a fraction of what solving the area costs.
 
+use crate::clustering::Room;
 use crate::codec::encode;
 use crate::division::{Conflict, Division};
 use crate::forest::{self, Change};
@@ -8,7 +9,7 @@ use crate::moves;
 use crate::round::Outputs;
 use crate::subtours::distinct;
 use crate::task::{self, Order, Solved};
-use crate::tuning::{JOINT_HOPS, QUIET_ROUNDS, SPOT_HOPS, STRIP_HOPS, WINDOW_TIME};
+use crate::tuning::{JOINT_HOPS, PRICED_ROUNDS, QUIET_ROUNDS, SPOT_HOPS, STRIP_HOPS, WINDOW_TIME};
 use crate::watershed::Area;
 use crate::window::Window;
 use rayon::prelude::*;
@@ -26,6 +27,8 @@ pub struct Rehearsal {
     terms: Terms,
     /// What the moves of each round would have gained, had no prices stopped them. The bound loses about that.
     temptations: Vec<Cost>,
+    /// Once merges have begun.
+    room: Option<Room>,
 }
 
 pub struct Terms {
@@ -34,6 +37,8 @@ pub struct Terms {
     pub tolerance: Cost,
     /// So many times the least time of a window.
     pub patience: u32,
+    /// Of an area that two merge into because their border is slow to settle.
+    pub most_sites: usize,
 }
 
 pub struct Note {
@@ -57,7 +62,7 @@ impl Wish {
 
 impl Rehearsal {
     pub fn new(is_joint: bool, terms: Terms) -> Self {
-        Self { is_joint, unseen: Vec::new(), terms, temptations: Vec::new() }
+        Self { is_joint, unseen: Vec::new(), terms, temptations: Vec::new(), room: None }
     }
 
     fn is_over(&self) -> bool {
@@ -140,7 +145,12 @@ impl Rehearsal {
         let is_relaxed = all.iter().any(|&(_, is_relaxed)| is_relaxed);
         let tempted = division.learn(all);
         self.temptations.extend(is_relaxed.then_some(tempted));
-        lasting.iter().for_each(|conflict| division.merge(conflict));
+        division.merge(&Vec::from_iter(lasting.iter().filter_map(|conflict| division.sides(conflict))));
+        if self.temptations.len() >= PRICED_ROUNDS {
+            let room = || Room::new(&division.map, &division.watershed, self.terms.most_sites);
+            let pairs = self.room.get_or_insert_with(room).tempting_borders(division.temptations());
+            division.merge(&pairs);
+        }
         tracing::debug!(cost = division.forest.cost(), tempted, "learnt");
     }
 }

@@ -17,6 +17,9 @@ pub const LEAST_DENSITY: usize = 200;
 /// An area of several exchanges may have its share of the sites for so many threads, and always so many for each thread.
 pub const USEFUL_THREADS: usize = 4;
 pub const SITES_PER_THREAD: usize = 15_000;
+/// In one rehearsal an area may grow to so many sites, or by one for each so many that it has.
+pub const SMALL_AREA: usize = 20_000;
+pub const SITES_PER_GROWTH: usize = 4;
 /// It takes about 6 kB a site.
 pub const MOST_SITES: usize = 250_000;
 
@@ -52,6 +55,8 @@ pub const LISTEN_EVERY: Duration = Duration::from_millis(20);
 /// An offer is verified and sent to other machines. The next waits so many times as long as it took, and at least so long.
 pub const WORK_PER_OFFER: u32 = 8;
 pub const LEAST_OFFER_GAP: Duration = Duration::from_secs(2);
+/// A border that still has moves after so many rounds of windows is cheaper to give up than to price.
+pub const PRICED_ROUNDS: usize = 4;
 /// Streets round the latest changes, round all changes, and round a border or a conflict in the true problem.
 pub const SPOT_HOPS: usize = 3;
 pub const STRIP_HOPS: usize = 9;

@@ -39,13 +39,10 @@ impl Watershed {
         &self.areas
     }
 
-    pub fn regroup(&mut self, areas: Vec<Area>) {
-        self.areas = areas;
-    }
-
-    pub fn merge(&mut self, areas: [Area; 2]) {
-        let (kept, gone) = (areas[0].min(areas[1]), areas[0].max(areas[1]));
-        self.areas.iter_mut().filter(|area| **area == gone).for_each(|area| *area = kept);
+    pub fn merge(&mut self, pairs: &[[Area; 2]]) {
+        pairs.iter().for_each(|&pair| _ = forest::join(&mut self.areas, pair));
+        (0..self.areas.len())
+            .for_each(|home| self.areas[home] = forest::leader(&mut self.areas, home as u32));
     }
 
     /// Each area's vertices, in order.
