@@ -82,3 +82,7 @@ Where the time goes now: 5 s to read, 19 s for the first plan, about 35 s of reh
 2. Let an area's bound outlive a change of prices, less what has got cheaper. A first round could then begin at once, and no large area would start cold again.
 3. Drop the barrier between rounds of windows. On 30 peers over half of the threads were idle.
 4. Give a hard area on a fleet a whole machine.
+
+## Ten million on one machine
+
+**The question,** which needs a machine of 32 cores that runs nothing else: how long does a country take from its files to its plan, with and without a longest route, and where does that time go?

@@ -6,11 +6,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [A column that was added to a published schema is not asked about](a-column-added-to-a-schema-is-not-asked-about.md) | Open |
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
-| [A drop misses a narrow gap between areas to avoid](a-drop-misses-a-narrow-gap.md) | Open |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
-| [A line is dug whatever its `class` says](any-class-of-road-is-dug.md) | Open |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
@@ -32,6 +29,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A rate card that labels a few rows had those off](a-cards-few-labels-turned-their-rows-off.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
 | [`--built 1` freed cable with `abandoned=1`](a-code-for-built-freed-abandoned-cable.md) | Fixed |
+| [A column that was added to a published schema was not asked about](a-column-added-to-a-schema-is-not-asked-about.md) | Fixed |
 | [A comparison did not add up](a-comparison-did-not-add-up.md) | Fixed |
 | [A plan in another format paid its fees again](a-converted-plan-paid-its-fees-again.md) | Fixed |
 | [A copy of a plan's layers forgot the rented duct that it only taps](a-copy-of-a-plans-layers-forgets-rented-duct.md) | Fixed |
@@ -47,6 +45,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An edge that was deleted by hand shifted the whole map](a-deleted-edge-shifted-the-map.md) | Fixed |
 | [AddressBase's historical addresses were served](a-demolished-house-was-served.md) | Fixed |
 | [A drop was dug through a neighbour's house](a-drop-is-dug-through-a-neighbours-house.md) | Fixed |
+| [A drop missed a narrow gap between areas to avoid](a-drop-misses-a-narrow-gap.md) | Fixed |
 | [With a reach, `--transit` and no exchange, a plan could lie in a field and meet no road](a-drop-through-a-site-met-no-road.md) | Fixed |
 | [A familiar heading silenced the questions about a file](a-familiar-heading-silenced-questions.md) | Fixed |
 | [Forbidding the road beyond a bridge joined the road before it to that bridge](a-forbidden-road-joined-a-bridge.md) | Fixed |
@@ -136,6 +135,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A second phase that 0.3 wrote rents its own trench](an-old-second-phase-rents-its-own-trench.md) | Fixed |
 | [An unknown yes under `source`, beside blanks or a no, marked no exchange](an-unknown-mark-loses-an-exchange.md) | Fixed |
 | [A letter that cannot be seen hid a heading or a class](an-unseen-letter-hid-a-heading.md) | Fixed |
+| [A line was dug whatever its `class` said](any-class-of-road-is-dug.md) | Fixed |
 | [Any four digits under `built` made a cable built](any-four-digits-made-a-cable-built.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
