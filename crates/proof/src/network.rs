@@ -43,6 +43,8 @@ pub struct Network {
     /// For each vertex, where the arcs into it begin.
     first: Vec<u32>,
     arcs: Vec<u32>,
+    /// For each of those, whether a plan can have it.
+    is_choice: Vec<bool>,
     pub(crate) fingerprint: u64,
 }
 
@@ -85,11 +87,13 @@ impl Network {
             *begin -= 1;
             arcs[*begin as usize] = arc as u32;
         }
-        let mut network = Self { edges, points, first, arcs, fingerprint };
+        let mut network = Self { edges, points, first, arcs, is_choice: Vec::new(), fingerprint };
         for (vertex, shortest) in network.distances(|_| true).into_iter().enumerate() {
             network.points[vertex].shortest = shortest;
         }
         network.find_dead_ends();
+        network.is_choice =
+            network.arcs.iter().map(|&arc| network.is_proper(arc) && network.fits(arc)).collect();
         Ok(network)
     }
 
@@ -137,9 +141,12 @@ impl Network {
 
     /// Those that a plan can enter it by.
     pub(crate) fn arcs_into(&self, vertex: Vertex) -> impl Iterator<Item = u32> {
-        let limit = self.point(vertex).limit;
-        let fits = move |arc| self.point(self.tail(arc)).shortest + self.length(arc) <= limit;
-        self.all_into(vertex).filter(move |&arc| self.is_proper(arc) && fits(arc))
+        let are_choices = &self.is_choice[self.first[vertex as usize] as usize..];
+        self.all_into(vertex).zip(are_choices).filter(|own| *own.1).map(|own| own.0)
+    }
+
+    fn fits(&self, arc: u32) -> bool {
+        self.point(self.tail(arc)).shortest + self.length(arc) <= self.point(self.head(arc)).limit
     }
 
     /// From the roots, along these edges, through no group and no site that is over its limit. `FAR` for such a site.

@@ -222,6 +222,12 @@ impl Draft {
                 Loaded::Steiner(map) if areas::Divisible::new(map.clone()).is_worth_dividing() => {
                     to_read / READING_PER_PLANNING
                 }
+                Loaded::Ruled(ruled)
+                    if ruled.file().routes().is_some()
+                        && areas::Divisible::new(ruled.file().clone()).is_worth_dividing() =>
+                {
+                    mebibytes(ruled.bytes_to_start())
+                }
                 _ => mebibytes(loaded.bytes_to_start()),
             };
             options.needs = Needs { to_read, to_work };

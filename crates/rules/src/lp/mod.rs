@@ -1,25 +1,32 @@
 //! The cut LP: a column and a feed for each link, and cuts that come and go. Any duals give a bound, however far from the best.
 
 mod audit;
+mod layout;
+mod packing;
 mod saved;
 mod shard;
 mod steps;
+#[cfg(test)]
+mod tests;
 
 pub use saved::{SavedCut, SavedLp, receipt_of};
 
 use crate::crew::Stop;
-use crate::network::{LinkId, NONE, Network};
+use crate::network::{LinkId, Network};
 use crate::row::{Cut, feed};
 use crate::separate::{Hits, Streets, separate};
 use crate::tuning::{
     BALANCE, FEW_NEW_ROWS, FIRST_STEPS, IDLE_ROUNDS, MOST_STEPS, NEARLY_TIGHT, SHORT_ROW, TOLERANCES,
 };
 use audit::{SharedCut, Witness};
+use layout::{Layout, Lists, MOST_WIDTH};
+use packing::{Source, Start};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use search::{Cost, Decision, Failure};
+use std::cmp::Ordering::Equal;
 use std::sync::Arc;
-use steps::{Layout, Lists, Program, Start};
+use steps::Program;
 
 #[derive(Clone)]
 struct PricedCut {
@@ -180,51 +187,24 @@ impl Lp {
         self.cuts.len() - before
     }
 
-    /// How much further a dual moves in a step than a value does. It falls with age, so that the duals come to rest.
-    fn balance(&self) -> f64 {
-        self.constants.mean_cost * BALANCE / f64::from(self.age.max(2))
-    }
-
     /// A row that the node cannot keep gets a dual that lifts the bound past `cutoff`.
     pub fn step(&mut self, network: &Network, steps: u32, cutoff: f64, stop: &Stop) {
-        let (layout, balance) = (Layout::new(&self.choices(network), self.values.len()), self.balance());
-        let (mut terms, mut rows) =
-            (Lists::default(), Vec::with_capacity(self.feeds.len() + self.cuts.len()));
-        let (mut masses, mut broken) = (vec![0.0; self.values.len()], (0, 0.0));
-        let mut add = |sign: f64, dual: &mut f64, links: &mut dyn Iterator<Item = LinkId>| {
-            // A dual that is high has far to go, and gets longer steps at its columns' expense.
-            let (weight, mut sum, first) = ((1.0 + *dual / balance).sqrt(), 0.0, terms.items.len());
-            for link in links {
-                sum += self.values[link as usize];
-                masses[link as usize] += weight as f32;
-                terms.items.extend(Some(layout.slots[link as usize]).filter(|&slot| slot != NONE));
-            }
-            let (lack, size) = (sign * (1.0 - sum), terms.items.len() - first);
-            if size == 0 {
-                *dual = 0.0;
-                broken = if lack > broken.1 { (rows.len(), lack) } else { broken };
-            }
-            terms.close();
-            rows.push(Start { slope: lack, step: weight * balance / size as f64, value: *dual });
-        };
-        self.feeds.iter_mut().zip(0..).for_each(|(dual, link)| add(-1.0, dual, &mut feed(network, link)));
-        self.cuts.iter_mut().for_each(|own| add(1.0, &mut own.dual, &mut own.shared.cut.terms(network)));
-        self.work += u64::from(steps + 80) * (terms.items.len() + 3 * masses.len()) as u64 / 16;
-        let column = |link: LinkId| Start {
-            slope: self.reduced[link as usize],
-            step: 1.0 / (f64::from(masses[link as usize]).max(0.5) * balance),
-            value: self.values[link as usize],
-        };
-        let row = |row: usize| (if row < masses.len() { -1.0 } else { 1.0 }, rows[row]);
-        let mut program = Program::new(layout, &mut terms, column, row);
-        drop((terms, rows, masses));
+        let layout = Layout::new(&self.choices(network), self.values.len());
+        let mut program = Program::new(&(&*self, network), layout);
+        self.work += u64::from(steps + 80) * (program.terms + 3 * self.values.len()) as u64 / 16;
         program.run(steps, stop);
         program.values().for_each(|(link, new)| self.values[link as usize] = new(self.values[link as usize]));
         program.duals().for_each(|(row, new)| *self.dual(row as usize) = new(*self.dual(row as usize)));
+        program.stuck.iter().for_each(|row| *self.dual(row.index as usize) = 0.0);
         self.price(network);
-        self.broken = (broken.1 > 1e-6).then_some(broken.0);
-        if let Some(row) = self.broken {
-            *self.dual(row) = 2.0 * (cutoff + self.bound.abs() + 1.0) / broken.1;
+        let broken = program
+            .stuck
+            .iter()
+            .filter(|row| row.start.slope > 1e-6)
+            .max_by_key(|row| row.start.slope.to_bits());
+        self.broken = broken.map(|row| row.index as usize);
+        if let Some(row) = broken {
+            *self.dual(row.index as usize) = 2.0 * (cutoff + self.bound.abs() + 1.0) / row.start.slope;
             self.price(network);
         }
     }
@@ -238,7 +218,18 @@ impl Lp {
                 self.values[link as usize] = f64::from(!self.is_barred[link as usize]);
             }
             if width > 1 {
+                let first = choices.items.len();
                 choices.items.extend(self.options(network, vertex));
+                if width > MOST_WIDTH {
+                    // Those that are least promising wait for another run.
+                    let promise = |&link: &LinkId| (-self.values[link as usize], self.reduced[link as usize]);
+                    choices.items[first..]
+                        .sort_by(|a, b| promise(a).partial_cmp(&promise(b)).unwrap_or(Equal));
+                    choices
+                        .items
+                        .drain(first + MOST_WIDTH..)
+                        .for_each(|link| self.values[link as usize] = 0.0);
+                }
                 choices.close();
             }
         }
@@ -277,5 +268,40 @@ impl Lp {
             self.bound += cheapest;
         }
         self.reduced = reduced;
+    }
+}
+
+impl Source for (&Lp, &Network) {
+    /// It falls with age, so that the duals come to rest.
+    fn balance(&self) -> f64 {
+        self.0.constants.mean_cost * BALANCE / f64::from(self.0.age.max(2))
+    }
+
+    fn rows(&self) -> usize {
+        self.0.feeds.len() + self.0.cuts.len()
+    }
+
+    #[inline]
+    fn row(&self, row: usize, mut visit: impl FnMut(LinkId)) -> (f32, Start) {
+        let (&(lp, network), mut sum) = (self, 0.0);
+        let add = |link: LinkId| {
+            sum += lp.values[link as usize];
+            visit(link);
+        };
+        let (sign, value) = match row.checked_sub(lp.feeds.len()) {
+            Some(cut) => {
+                lp.cuts[cut].shared.cut.terms(network).for_each(add);
+                (1.0, lp.cuts[cut].dual)
+            }
+            None => {
+                feed(network, row as LinkId).for_each(add);
+                (-1.0, lp.feeds[row])
+            }
+        };
+        (sign as f32, Start { slope: sign * (1.0 - sum), value })
+    }
+
+    fn column(&self, link: LinkId) -> Start {
+        Start { slope: self.0.reduced[link as usize], value: self.0.values[link as usize] }
     }
 }

@@ -25,9 +25,10 @@ pub fn separate(
     let sites = network.vertices().filter(is_wanted);
     let mut sites =
         Vec::from_iter(sites.filter(|&site| !is_joined[site as usize] && demand(site) > 2.0 * tolerance));
-    let size = sites.len().div_ceil(rayon::current_num_threads()).max(SITES_IN_BATCH);
+    // Small batches find the same cuts again, but a city's would keep the other threads waiting.
+    let size = sites.len().div_ceil(3 * rayon::current_num_threads() - 2).max(SITES_IN_BATCH);
     let flows = || Flows::new(network, View::new(network, streets), values, &is_joined, tolerance);
-    let batches = sites.par_chunks_mut(size).map_init(flows, |flows, sites| {
+    let batches = sites.par_chunks_mut(size).with_max_len(1).map_init(flows, |flows, sites| {
         sites.shuffle(&mut Pcg64Mcg::seed_from_u64(seed ^ u64::from(sites[0])));
         flows.batch += 1;
         sites.iter().take_while(|_| !stop.is_set()).for_each(|&site| flows.serve(site, demand(site)));

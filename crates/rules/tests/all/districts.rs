@@ -11,9 +11,9 @@ use rand_pcg::Pcg64Mcg;
 use search::{Context, Cost, Instance as _, Slice};
 use steiner::{Assurance, Ruled};
 
-fn country(seed: u64) -> Map {
-    let mut map = Map::town(seed, 24);
-    (0..16).for_each(|index| map.places[(index * 149 + 5) % 576].kind = Kind::Root);
+pub fn country(seed: u64, side: usize) -> Map {
+    let mut map = Map::town(seed, side);
+    (0..2 * side / 3).for_each(|index| map.places[(index * 149 + 5) % (side * side)].kind = Kind::Root);
     map.with_limits(|shortest| 100.max(shortest + shortest / 10))
 }
 
@@ -32,7 +32,7 @@ fn tiny_maps_in_districts_have_the_optimum_of_brute_force() {
 #[test]
 fn passes_show_only_true_things_close_most_of_the_gap_and_can_be_taken_over() {
     for seed in seeds(0..4) {
-        let map = country(seed);
+        let map = country(seed, 24);
         let optimum = certify(&map, 2).optimum.unwrap().1;
         let instance = divided(&map.text(), Assurance::Verify, 400);
         let listener = || Listener { enough: Cost::MAX, ..Listener::default() };

@@ -1,0 +1,203 @@
+//! Packs the LP into shards, on all threads.
+
+use super::layout::{Columns, Layout, Lists};
+use super::shard::{LANES, Pieces, Rows, SLOTS, Shard, VOID, Variables};
+use crate::network::{LinkId, NONE};
+use std::ops::Range;
+
+/// A column or a row, as a run begins.
+#[derive(Clone, Copy)]
+pub struct Start {
+    /// A reduced cost, or what a row lacks.
+    pub slope: f64,
+    pub value: f64,
+}
+
+/// An LP as a run begins.
+pub trait Source: Sync {
+    /// How much further a dual moves in a step than a value does.
+    fn balance(&self) -> f64;
+
+    fn rows(&self) -> usize;
+
+    /// Returns its sign too, and visits each of its links.
+    fn row(&self, row: usize, visit: impl FnMut(LinkId)) -> (f32, Start);
+
+    fn column(&self, link: LinkId) -> Start;
+}
+
+#[derive(Clone, Copy)]
+pub struct Row {
+    pub index: u32,
+    pub start: Start,
+    sign: f32,
+    /// A dual that is high has far to go, and gets longer steps at its columns' expense.
+    weight: f32,
+    step: f32,
+}
+
+/// A row's terms in one shard.
+struct Stretch {
+    shard: u32,
+    /// Its row's place among the batch's own rows, or else among its shared ones.
+    row: u32,
+    is_piece: bool,
+    slots: Range<u32>,
+}
+
+/// Some consecutive rows.
+#[derive(Default)]
+pub struct Batch {
+    own: Vec<Row>,
+    /// They reach into several shards.
+    pub shared: Vec<Row>,
+    /// They have no column, and yet a dual or a lack.
+    pub stuck: Vec<Row>,
+    pub slots: Vec<u32>,
+    /// By their shards.
+    stretches: Vec<Stretch>,
+}
+
+impl Batch {
+    pub fn new(lp: &impl Source, layout: &Layout, rows: Range<usize>) -> Self {
+        let (mut batch, balance) = (Self::default(), lp.balance());
+        for index in rows {
+            let (mut first, slots) = (batch.slots.len(), &mut batch.slots);
+            let (sign, start) = lp.row(index, |link| {
+                slots.extend(Some(layout.slots[link as usize]).filter(|&slot| slot != NONE))
+            });
+            let (slots, weight) = (&mut slots[first..], (1.0 + start.value / balance).sqrt());
+            let step = (weight * balance / slots.len() as f64) as f32;
+            let row = Row { index: index as u32, start, sign, weight: weight as f32, step };
+            let shard_of = |slot: &u32| slot / SLOTS as u32;
+            let is_piece = slots.iter().any(|slot| shard_of(slot) != shard_of(&slots[0]));
+            if slots.is_empty() {
+                batch.stuck.extend((start.slope > 0.0 || start.value > 0.0).then_some(row));
+                continue;
+            } else if is_piece {
+                slots.sort_unstable();
+            }
+            let rows = if is_piece { &mut batch.shared } else { &mut batch.own };
+            for piece in slots.chunk_by(|a, b| shard_of(a) == shard_of(b)) {
+                let slots = first as u32..(first + piece.len()) as u32;
+                batch.stretches.push(Stretch {
+                    shard: shard_of(&piece[0]),
+                    row: rows.len() as u32,
+                    is_piece,
+                    slots,
+                });
+                first += piece.len();
+            }
+            rows.push(row);
+        }
+        batch.stretches.sort_by_key(|own| own.shard);
+        batch
+    }
+}
+
+/// A shard, with the row in each of its lanes, and the shared row of each of its pieces.
+pub struct Packed {
+    pub shard: Shard,
+    pub rows: Vec<u32>,
+    pub pieces: Vec<u32>,
+}
+
+/// A row, its place among the shared ones if it is one, and its slots in one shard.
+type Terms<'a> = (&'a Row, u32, &'a [u32]);
+
+pub fn pack(lp: &impl Source, batches: &[Batch], number: u32, columns: &Columns) -> Packed {
+    let ([mut rows, mut pieces], mut before) = ([const { Vec::<Terms>::new() }; 2], 0);
+    let mut masses = vec![0.0; columns.1.len()];
+    for batch in batches {
+        let first = batch.stretches.partition_point(|own| own.shard < number);
+        for own in batch.stretches[first..].iter().take_while(|own| own.shard == number) {
+            let (all, list) =
+                if own.is_piece { (&batch.shared, &mut pieces) } else { (&batch.own, &mut rows) };
+            let (row, slots) =
+                (&all[own.row as usize], &batch.slots[own.slots.start as usize..own.slots.end as usize]);
+            slots.iter().for_each(|&slot| masses[slot as usize % SLOTS] += row.weight);
+            list.push((row, before + own.row, slots));
+        }
+        before += batch.shared.len() as u32;
+    }
+    let mut shard = Shard::default();
+    pack_columns(lp, &mut shard, columns, &masses);
+    for (depth, block) in pack_terms(&mut rows, &mut shard.terms) {
+        shard.rows.push(in_lanes(depth, block.iter().map(|own| own.0)));
+    }
+    for (depth, block) in pack_terms(&mut pieces, &mut shard.terms_of_pieces) {
+        shard
+            .pieces
+            .push(Pieces { depth, rows: std::array::from_fn(|lane| block.get(lane).map_or(0, |own| own.1)) });
+    }
+    shard.sums = vec![[0.0; LANES]; shard.pieces.len()];
+    Packed {
+        shard,
+        rows: rows.iter().map(|own| own.0.index).collect(),
+        pieces: pieces.iter().map(|own| own.1).collect(),
+    }
+}
+
+pub fn in_lanes<'a>(depth: usize, members: impl Iterator<Item = &'a Row>) -> Rows {
+    let mut rows = Rows { depth, ..Rows::default() };
+    for (lane, row) in members.enumerate() {
+        rows.signs[lane] = row.sign;
+        set(&mut rows.duals, lane, row.start, row.step);
+    }
+    rows
+}
+
+fn set(own: &mut Variables, lane: usize, Start { slope, value }: Start, step: f32) {
+    (own.slopes[lane], own.steps[lane], own.floors[lane]) = (slope as f32, step, -value as f32);
+}
+
+fn pack_columns(lp: &impl Source, shard: &mut Shard, (widths, links): &Columns, masses: &[f32]) {
+    // It is never worth taking, and its step is too short to matter.
+    const PADDING: (Start, f32) = (Start { slope: 1e30, value: 0.0 }, 1e-24);
+    let (mut vectors, balance) = (links.chunks(LANES).zip(masses.chunks(LANES)), lp.balance() as f32);
+    for &width in widths {
+        let mut lacks = [1.0; LANES];
+        for (links, masses) in vectors.by_ref().take(width) {
+            let mut columns = Variables::default();
+            for (lane, (&link, mass)) in links.iter().zip(masses).enumerate() {
+                let (start, step) =
+                    if link == NONE { PADDING } else { (lp.column(link), 1.0 / (mass.max(0.5) * balance)) };
+                lacks[lane] -= start.value;
+                set(&mut columns, lane, start, step);
+            }
+            shard.columns.push(columns);
+        }
+        shard.blocks.push((width, lacks.map(|lack| lack as f32)));
+    }
+}
+
+/// Sorts them by length, and returns them in blocks, each with its depth.
+fn pack_terms<'a>(rows: &'a mut [Terms], terms: &mut Vec<[u16; LANES]>) -> Vec<(usize, &'a [Terms<'a>])> {
+    rows.sort_by_key(|row| std::cmp::Reverse(row.2.len()));
+    let pack = |block: &'a [Terms]| {
+        let (first, depth) = (terms.len(), block[0].2.len());
+        terms.resize(first + depth, [VOID; LANES]);
+        for (lane, (.., slots)) in block.iter().enumerate() {
+            terms[first..].iter_mut().zip(*slots).for_each(|(term, &slot)| term[lane] = slot as u16);
+        }
+        (depth, block)
+    };
+    rows.chunks(LANES).map(pack).collect()
+}
+
+/// For each shared row, the places of its pieces among the lanes of all shards.
+pub fn pieces_of_rows(shards: &[Packed], rows: usize) -> Lists {
+    let mut ends = vec![0; rows];
+    shards.iter().flat_map(|own| &own.pieces).for_each(|&row| ends[row as usize] += 1);
+    (1..rows).for_each(|row| ends[row] += ends[row - 1]);
+    let (mut items, mut next, mut first) =
+        (vec![0; ends.last().map_or(0, |&end| end as usize)], ends.clone(), 0);
+    for Packed { pieces, .. } in shards {
+        for (&row, place) in pieces.iter().zip(first..) {
+            next[row as usize] -= 1;
+            items[next[row as usize] as usize] = place;
+        }
+        first += pieces.len().next_multiple_of(LANES) as u32;
+    }
+    Lists { items, ends }
+}
