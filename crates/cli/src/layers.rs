@@ -4,8 +4,9 @@ use crate::input::Input;
 use anyhow::{Context, Result, ensure};
 use api::{Answer, Status};
 use maps::Budget;
+use maps::gis::write::Spool;
 use maps::gis::{Dataset, Format, Source};
-use maps::plan::{Drawing, Figures};
+use maps::plan::{Drawing, Figures, Plan};
 use rayon::prelude::*;
 use serde_json::value::RawValue;
 use std::path::{Path, PathBuf};
@@ -109,11 +110,20 @@ impl Opened {
     /// Its one answer as a plan's file, if the instance is to be found and has places.
     pub fn drawn(&self) -> Option<Self> {
         let [answer] = <[_; 1]>::try_from(self.answers()).ok()?;
-        let Input { bytes, loaded, .. } =
-            answer.edges.as_ref().and_then(|_| instance_of(&answer, &self.path))?;
-        let (atlas, mut plan) = (loaded.atlas(&bytes).ok().filter(maps::Atlas::is_geographic)?, Vec::new());
-        atlas.plan(&answer).write_geojson(&mut plan).ok()?;
+        let mut plan = Vec::new();
+        if let Some(own) = self.plan_in_pieces(&answer) {
+            own.write_geojson(&mut plan).ok()?;
+        } else {
+            let Input { bytes, loaded, .. } =
+                answer.edges.as_ref().and_then(|_| instance_of(&answer, &self.path))?;
+            let atlas = loaded.atlas(&bytes).ok().filter(maps::Atlas::is_geographic)?;
+            atlas.plan(&answer).write_geojson(&mut plan).ok()?;
+        }
         Some(Self { path: self.path.clone(), files: vec![(self.files[0].0.clone(), plan)], layer: None })
+    }
+
+    fn plan_in_pieces(&self, answer: &Answer) -> Option<Plan<Spool>> {
+        paths_of_instance(answer, &self.path).find_map(|path| crate::map::plan_in_pieces(&path, answer))
     }
 
     /// `None` for an answer that cannot be [drawn](Self::drawn).
@@ -140,7 +150,10 @@ impl Opened {
         let of = |answer| {
             atlas(answer).map_or_else(|| Figures::of_answer(answer), |atlas| atlas.plan(answer).figures())
         };
-        Ok(answers.iter().map(of).collect())
+        Ok(answers
+            .iter()
+            .map(|own| self.plan_in_pieces(own).map_or_else(|| of(own), |plan| plan.figures()))
+            .collect())
     }
 
     /// The answer to this very instance that it holds, as such or as a plan. Of several it is the last.
@@ -176,8 +189,14 @@ pub fn fits(answer: &Answer, input: &Input) -> bool {
 
 /// An answer has only vertex numbers. The rest is in its instance, which is sought under its name, beside it or here.
 fn instance_of(answer: &Answer, path: &Path) -> Option<Input> {
-    let names = ["stp", "gr"].map(|extension| PathBuf::from(format!("{}.{extension}", answer.name)));
     let read = |file: PathBuf| Input::read_map(&file).ok().filter(|input| fits(answer, input));
-    let folder = path.parent()?;
-    names.iter().flat_map(|name| [folder.join(name), name.clone()]).find_map(read)
+    paths_of_instance(answer, path).find_map(read)
+}
+
+fn paths_of_instance(answer: &Answer, path: &Path) -> impl Iterator<Item = PathBuf> {
+    let names = ["stp", "gr"].map(|extension| PathBuf::from(format!("{}.{extension}", answer.name)));
+    path.parent()
+        .into_iter()
+        .flat_map(move |folder| names.clone().map(|name| [folder.join(&name), name]))
+        .flatten()
 }

@@ -109,9 +109,11 @@ impl<'a> Budget<'a> {
         items: &'i [I],
         work: impl Fn(&'i I, &Budget) -> Result<T, ImportError> + Copy + Sync,
     ) -> impl Iterator<Item = Result<T, ImportError>> {
+        let most = if self.is_unlimited { u64::MAX } else { ADVANCE_BYTES };
         let ahead = move |item| {
-            let advance = Budget::new(&|bytes| bytes <= ADVANCE_BYTES);
-            advance.granted.set(ADVANCE_BYTES);
+            let grant = |bytes| bytes <= most;
+            let advance = Budget::new(&grant);
+            advance.granted.set(most);
             work(item, &advance).ok().map(|made| (made, advance.spent.get() as usize))
         };
         items.iter().zip(in_order(items, ahead)).map(move |(item, made)| match made {

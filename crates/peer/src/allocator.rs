@@ -28,6 +28,17 @@ impl Allocator {
         IS_FOR_MAPS.store(true, Relaxed);
     }
 
+    /// The same, for threads that each make and drop one district's arrays after another. The system's allocator would let each
+    /// keep as much as it has ever had.
+    pub fn suit_districts() {
+        Self::suit_maps();
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        #[expect(unsafe_code, reason = "it takes no pointer, and locks the allocator")]
+        unsafe {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, HUGE_PAGE as i32);
+        }
+    }
+
     /// To be called before any thread is started.
     pub fn suit_a_solver(threads: usize) {
         Self::use_huge_pages();

@@ -121,6 +121,11 @@ impl<T: Copy + Send> Index<T> {
         if self.pay(visits) { Ok(found) } else { Err(Crowded(corners[0])) }
     }
 
+    /// Whether it has surely found nothing. It then counts against the limit, and need not be finished.
+    pub(super) fn dismiss(&self, glance: Glance<T>) -> bool {
+        glance.outcome.is_some_and(|(found, visits)| found.is_empty() && self.pay(visits))
+    }
+
     /// Also returns its visits.
     fn search(&self, [low, high]: [Position; 2], most_visits: usize) -> (Vec<T>, usize) {
         let (mut found, visits) = (Vec::new(), &Cell::new(0));

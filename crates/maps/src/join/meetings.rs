@@ -5,7 +5,7 @@ use super::index::{Crowded, Index};
 use super::joined::{Gap, Line, NEAR_METRES, TOUCH_METRES};
 use crate::earth::{self, Position, key};
 use crate::hashing::{HashMap, HashSet};
-use crate::parallel::{drop_aside, in_order};
+use crate::parallel::{drop_aside, firsts, in_order, retain};
 use disjoint::DisjointSet;
 use geo::LineLocatePoint;
 use rayon::prelude::*;
@@ -73,6 +73,25 @@ struct Foot {
     metres: f64,
 }
 
+impl Foot {
+    /// As GeoJSON has it, a segment is straight in longitude and latitude.
+    fn on(line: usize, vertices: [Vertex; 2], positions: &[Position], place: Place) -> Self {
+        let centre = positions[place];
+        let [from, to] = vertices.map(|vertex| earth::beside(centre, positions[vertex.place]));
+        let scale = earth::metres_per_degree(centre);
+        let flat = |position: Position| [0, 1].map(|axis| (position[axis] - centre[axis]) * scale[axis]);
+        let share = geo::Line::new(flat(from), flat(to)).line_locate_point(&geo::Point::new(0.0, 0.0));
+        let between = |from: f64, to: f64| from + share.unwrap_or(0.0) * (to - from);
+        let position = [0, 1].map(|axis| between(from[axis], to[axis]));
+        let along = between(vertices[0].along, vertices[1].along);
+        let off = |vertex: &Vertex| (vertex.along - along).abs();
+        let vertex = nearest(vertices, off).filter(|vertex| off(vertex) <= TOUCH_METRES);
+        let [east, north] = flat(position);
+        let vertex = vertex.map(|vertex| vertex.place);
+        Self { line, vertex, position: earth::wrapped(position), along, metres: east.hypot(north) }
+    }
+}
+
 pub fn find(
     lines: &[Line],
     forbidden: &[Line],
@@ -87,8 +106,19 @@ pub fn find(
     let segments = Index::new(segments);
     let mut probes: Vec<_> = meetings.lines.iter().flat_map(|line| ends(line)).collect();
     probes.extend(0..meetings.point_at.len());
-    probes.sort_unstable();
+    probes.par_sort_unstable();
     probes.dedup();
+    // Most ends are near only the lines that they are on, and nothing comes of those.
+    let Meetings { lines: traced, positions, point_at, .. } = &meetings;
+    retain(&mut probes, |&place| {
+        let is_other = |&(line, start): &Segment| {
+            let own = [start, start + 1].map(|index| traced[line][index]);
+            own.iter().all(|own| own.place != place)
+                && Foot::on(line, own, positions, place).metres <= NEAR_METRES
+        };
+        place < point_at.len()
+            || !segments.dismiss(segments.glance_around(positions[place], NEAR_METRES).keeping(is_other))
+    });
     let mut misses = Vec::new();
     let positions = Vec::from_iter(probes.iter().map(|&place| meetings.positions[place]));
     for (place, glance) in
@@ -121,38 +151,58 @@ pub fn find(
     Ok(meetings)
 }
 
+/// Of each position. Only an end has one, however often it is repeated.
+fn storeys(line: &Line) -> impl Iterator<Item = u32> {
+    let ([first, last], all) = ([line.positions.first(), line.positions.last()], &line.positions);
+    let repeats = all.iter().take_while(|&at| Some(at) == first).count();
+    all.iter().enumerate().map(move |(turn, at)| {
+        let is_end = [turn < repeats, Some(at) == last];
+        is_end.iter().position(|&is_it| is_it).map_or(0, |end| line.storeys[end])
+    })
+}
+
 fn ends(line: &[Vertex]) -> [Place; 2] {
     [line[0].place, line[line.len() - 1].place]
 }
 
 impl Meetings {
     fn new(lines: &[Line], forbidden: &[Line], points: &[Position]) -> Self {
-        let (mut this, mut places) = (Self::default(), HashMap::default());
-        let flyovers = flyovers(lines.iter().chain(forbidden));
-        let mut place_of = |this: &mut Self, position: Position, level: i8, storey: u32| {
-            let is_over = level != 0 && storey == 0 && flyovers.contains(&(key(position), level));
+        let (mut this, flyovers) = (Self::default(), flyovers(lines.iter().chain(forbidden)));
+        // Each position that is given, with its level and its storey.
+        let of_lines = lines.par_iter().flat_map_iter(|line| {
+            line.positions.iter().copied().zip(storeys(line)).map(|(at, storey)| (at, line.level, storey))
+        });
+        let given = Vec::from_par_iter(points.par_iter().map(|&at| (at, 0, 0)).chain(of_lines));
+        let apart = |&(at, level, storey): &(Position, i8, u32)| {
+            let is_over = level != 0 && storey == 0 && flyovers.contains(&(key(at), level));
             // What has no storey there meets the first.
-            let apart = (if is_over { level } else { 0 }, storey.max(1));
-            let place = *places.entry((key(position), apart)).or_insert_with(|| {
-                this.partings.extend((apart != (0, 1)).then_some((this.lines.len(), position)));
-                this.aloft.extend(is_over.then_some(this.positions.len()));
-                this.add_place(position)
-            });
-            this.stacked.extend((storey > 0).then_some(place));
-            place
+            (if is_over { level } else { 0 }, storey.max(1))
         };
-        for (point, &position) in points.iter().enumerate() {
-            let place = place_of(&mut this, position, 0, 0);
+        let mut places = firsts(given.len(), |own| Some((key(given[own].0), apart(&given[own]))));
+        let mut place_of = |this: &mut Self, own: usize| {
+            let (position, _, storey) = given[own];
+            places[own] = match places[own] {
+                first if first < own => places[first],
+                _ => {
+                    let apart = apart(&given[own]);
+                    this.partings.extend((apart != (0, 1)).then_some((this.lines.len(), position)));
+                    this.aloft.extend((apart.0 != 0).then_some(this.positions.len()));
+                    this.add_place(position)
+                }
+            };
+            this.stacked.extend((storey > 0).then_some(places[own]));
+            places[own]
+        };
+        for point in 0..points.len() {
+            let place = place_of(&mut this, point);
             this.place_of_point.push(place);
             this.point_at.resize(this.positions.len(), point);
         }
+        let mut turns = points.len()..;
         for line in lines {
             let mut vertices: Vec<Vertex> = Vec::with_capacity(line.positions.len());
-            let ends = [line.positions.first(), line.positions.last()];
-            for &position in &line.positions {
-                let end = [vertices.len() <= 1 && ends[0] == Some(&position), ends[1] == Some(&position)];
-                let storey = end.iter().position(|&is_it| is_it).map_or(0, |end| line.storeys[end]);
-                let place = place_of(&mut this, position, line.level, storey);
+            for own in turns.by_ref().take(line.positions.len()) {
+                let place = place_of(&mut this, own);
                 if vertices.last().is_some_and(|last| last.place == place) {
                     continue;
                 }
@@ -323,21 +373,8 @@ impl Meetings {
         [start, start + 1].map(|index| self.lines[line][index])
     }
 
-    /// As GeoJSON has it, a segment is straight in longitude and latitude.
     fn foot(&self, place: Place, segment: Segment) -> Foot {
-        let (centre, vertices) = (self.positions[place], self.vertices(segment));
-        let [from, to] = vertices.map(|vertex| earth::beside(centre, self.positions[vertex.place]));
-        let scale = earth::metres_per_degree(centre);
-        let flat = |position: Position| [0, 1].map(|axis| (position[axis] - centre[axis]) * scale[axis]);
-        let share = geo::Line::new(flat(from), flat(to)).line_locate_point(&geo::Point::new(0.0, 0.0));
-        let between = |from: f64, to: f64| from + share.unwrap_or(0.0) * (to - from);
-        let position = [0, 1].map(|axis| between(from[axis], to[axis]));
-        let along = between(vertices[0].along, vertices[1].along);
-        let off = |vertex: &Vertex| (vertex.along - along).abs();
-        let vertex = nearest(vertices, off).filter(|vertex| off(vertex) <= TOUCH_METRES);
-        let [east, north] = flat(position);
-        let (line, vertex) = (segment.0, vertex.map(|vertex| vertex.place));
-        Foot { line, vertex, position: earth::wrapped(position), along, metres: east.hypot(north) }
+        Foot::on(segment.0, self.vertices(segment), &self.positions, place)
     }
 
     fn gap(&self, place: Place, foot: &Foot) -> Gap {

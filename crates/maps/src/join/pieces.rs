@@ -3,15 +3,16 @@
 use super::joined::{Crossings, Joined, Piece, TOUCH_METRES};
 use super::meetings::{Meetings, Vertex};
 use crate::earth;
+use rayon::prelude::*;
 
 pub fn cut(meetings: Meetings) -> Joined {
     let Meetings {
         positions, place_of_point, mut lines, sets, cuts, touches, partings, snaps, misses, ..
     } = meetings;
-    for (line, cuts) in lines.iter_mut().zip(cuts) {
+    lines.par_iter_mut().zip(cuts).for_each(|(line, cuts)| {
         line.extend(cuts);
         line.sort_by(|one, other| one.along.total_cmp(&other.along));
-    }
+    });
     let mut uses = vec![0usize; positions.len()];
     for place in lines.iter().flatten().map(|vertex| vertex.place).chain(place_of_point.iter().copied()) {
         uses[sets.root_of(place)] += 1;
@@ -34,8 +35,10 @@ pub fn cut(meetings: Meetings) -> Joined {
                 [start, end].map(|end| node_of(vertices[end].place));
             let position = |vertex: &Vertex| positions[vertex.place];
             // An end that was drawn to a distant point stays as a bend, so that the line keeps its polyline.
-            let is_at =
-                |index, node| 1e3 * earth::kilometres(position(&vertices[index]), node) < 2.0 * TOUCH_METRES;
+            let is_at = |index, node| {
+                let own = position(&vertices[index]);
+                own == node || 1e3 * earth::kilometres(own, node) < 2.0 * TOUCH_METRES
+            };
             let inner = start + usize::from(is_at(start, from_position))..=end;
             let bends = inner.filter(|&index| index < end || !is_at(end, to_position));
             let bends = bends.map(|index| position(&vertices[index])).collect();

@@ -99,9 +99,14 @@ impl Draft {
 
     /// A site is its first end.
     pub fn add_edge(&mut self, ends: [usize; 2], units: u64) {
+        self.edges.push(self.edge(ends, units));
+    }
+
+    /// The same, for whoever will add it.
+    pub fn edge(&self, ends: [usize; 2], units: u64) -> Edge {
         let with = |fee| Cost::Exact(Box::new([&self.scale.amount(units), fee].into_iter().sum()));
         let cost = self.fees.get(&(ends[0] as u32 + 1)).map_or(Cost::Units(units), with);
-        self.edges.push(Edge { ends, cost });
+        Edge { ends, cost }
     }
 
     pub fn amount(&self, cost: &Cost) -> Amount {

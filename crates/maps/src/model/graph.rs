@@ -1,232 +1,166 @@
-//! Numbers the vertices and edges of streets and drops, and prices them.
+//! Numbers the vertices and edges of streets and drops. They are priced in [batches](super::batch) on all threads, and the numbers
+//! are as if one had done it all.
 
+use super::batch::{Batch, Given, Made};
 use super::draft::Draft;
 use super::legend::{Entry, Stretch};
-use super::straights::{Straight, Straights};
-use crate::earth::{self, Plane, Position};
+use crate::budget::Stage;
 use crate::hashing::HashMap;
-use crate::price::ground::Rate;
 use crate::price::role::Role;
-use crate::price::row::{CROSSES, DROP, LINK};
-use crate::read::gis::{Attributes, Fields, RATE};
+use crate::price::row::LINK;
 use crate::roads::access::Access;
 use crate::roads::points::Point;
 use crate::roads::streets::Streets;
 use crate::{Budget, ImportError};
+use rayon::prelude::*;
 
-const BYTES_PER_RIM: usize = 800;
+const ITEMS_PER_BATCH: usize = 16;
+const NONE: u32 = u32::MAX;
 
 pub struct Graph<'a> {
-    /// The sites that are part of the problem are its first vertices.
-    pub(super) draft: Draft,
-    /// The other [parties](super::parties) at a site's point.
-    others: HashMap<usize, Vec<usize>>,
-    streets: &'a Streets,
-    straights: &'a Straights<'a>,
-    vertex_of_node: Vec<Option<u32>>,
-    /// From each site to its rim.
-    pub(super) rims: Vec<[usize; 2]>,
-    /// Counted from 1.
-    pub(super) tips: Vec<usize>,
-    /// The site that each stands for.
-    passages: HashMap<usize, usize>,
-    budget: &'a Budget<'a>,
+    given: Given<'a>,
+    whole: Whole,
+    vertex_of_node: Vec<u32>,
+}
+
+/// What the batches so far have made.
+#[derive(Default)]
+struct Whole {
+    draft: Draft,
+    rims: Vec<[usize; 2]>,
+    tips: Vec<usize>,
+    groups: Vec<usize>,
+}
+
+impl Whole {
+    fn take(&mut self, Made { first, places, mut edges, mut legend, rims, tips, groups }: Made) {
+        let (shift, draft) = (self.draft.positions.len().wrapping_sub(first), &mut self.draft);
+        let own = |vertex: usize| if vertex >= first { vertex + shift } else { vertex };
+        edges.iter_mut().for_each(|edge| edge.ends = edge.ends.map(own));
+        for entry in &mut legend {
+            if let Entry::Stretch(Stretch((edge, _), ..)) | Entry::Bends(edge, _) = entry {
+                *edge += draft.edges.len();
+            }
+        }
+        places.into_iter().for_each(|place| draft.positions.push(place));
+        draft.edges.append(&mut edges);
+        draft.legend.append(&mut legend);
+        self.rims.extend(rims.into_iter().map(|ends| ends.map(own)));
+        self.tips.extend(tips.into_iter().map(|tip| own(tip - 1) + 1));
+        self.groups.extend(groups);
+    }
 }
 
 impl<'a> Graph<'a> {
-    pub(super) fn new(
-        draft: Draft,
-        others: HashMap<usize, Vec<usize>>,
-        streets: &'a Streets,
-        straights: &'a Straights<'a>,
-        budget: &'a Budget,
-    ) -> Self {
-        let vertex_of_node = vec![None; streets.nodes.len()];
-        Self {
-            draft,
-            others,
-            streets,
-            straights,
-            vertex_of_node,
-            rims: Vec::new(),
-            tips: Vec::new(),
-            passages: HashMap::default(),
-            budget,
-        }
-    }
-
-    fn vertex(&mut self, node: usize) -> usize {
-        *self.vertex_of_node[node]
-            .get_or_insert_with(|| self.draft.add_vertex(Some(self.streets.nodes[node])) as u32)
-            as usize
-    }
-
-    /// All at the point of this one, which is the first.
-    fn parties(&self, site: usize) -> Vec<usize> {
-        [site].iter().chain(self.others.get(&site).into_iter().flatten()).copied().collect()
-    }
-
-    /// Where cable passes through a site. For one that other cable may serve too, that is a vertex of its own.
-    pub(super) fn passage(&mut self, site: usize) -> usize {
-        if !self.draft.groups.contains(&site) {
-            return site;
-        }
-        let passage = self.draft.add_vertex(self.draft.positions[site]);
-        self.rims.extend(self.parties(site).into_iter().map(|party| [party, passage]));
-        self.passages.insert(passage, site);
-        passage
-    }
-
-    fn leg(&self, ends: [usize; 2]) -> [Position; 2] {
-        ends.map(|end| self.draft.positions[end].unwrap_or_default())
-    }
-
-    fn units(&self, amount: f64) -> u64 {
-        (amount * 10f64.powi(self.draft.scale.places as i32)).round() as u64
-    }
-
-    /// For the edges from `first` on.
-    fn describe(&mut self, first: usize, role: Role, class: &str, attributes: Attributes) {
-        if first < self.draft.edges.len() {
-            let edges = (first + 1, self.draft.edges.len() - first);
-            self.draft.legend.push(Entry::Stretch(Stretch(edges, role, class.to_owned(), attributes)));
-        }
-    }
-
-    /// Drops or links, from their first ends. Returns what each crosses, in order.
-    fn add_straights(
-        &mut self,
-        ends: Vec<[usize; 2]>,
-        straights: Vec<Option<Straight<'a>>>,
-        role: Role,
-        class: &str,
-    ) -> Result<Vec<Option<&'a str>>, ImportError> {
-        let allowed = ends.into_iter().zip(&straights).filter_map(|(ends, own)| Some((ends, own.as_ref()?)));
-        let mut rated = Vec::from_iter(allowed.map(|(ends, own)| (own.rate, ends, own)));
-        rated.sort_by_key(|&(rate, ends, _)| (rate.crosses, ends));
-        for alike in rated.chunk_by(|one, other| one.0 == other.0) {
-            let (first, Rate { crosses, price, .. }) = (self.draft.edges.len(), alike[0].0);
-            alike.iter().try_for_each(|&(_, ends, own)| self.add_straight(ends, own))?;
-            self.describe(
-                first,
-                role,
-                class,
-                Fields::default().with(CROSSES, crosses).with(RATE, crosses.map(|_| price)).into(),
-            );
-        }
-        Ok(rated.into_iter().map(|(rate, ..)| rate.crosses).collect())
-    }
-
-    /// It is cut where it comes within reach of a site, as a road is. A drop that leads only to its own site is laid whole or
-    /// not at all, so it gets a [tip](super::tips) instead. So does one that several parties share.
-    fn add_straight(
-        &mut self,
-        mut ends: [usize; 2],
-        &Straight { leg, rate, metres, has_door, ref passed }: &Straight,
-    ) -> Result<(), ImportError> {
-        let (mut passed, mut cuts, first) = (passed.clone(), Vec::new(), self.draft.edges.len());
-        let own = self.parties(*self.passages.get(&ends[0]).unwrap_or(&ends[0]));
-        passed.retain(|(site, _)| own.binary_search(site).is_err());
-        if !self.draft.groups.contains(&ends[0]) {
-            cuts.extend(
-                passed.iter().flat_map(|&(site, span)| Plane::rim(span).map(move |share| (share, site))),
-            );
-        } else if !passed.is_empty() || own.len() > 1 {
-            passed.sort_by_key(|&(site, _)| site);
-            let tip = self.draft.add_vertex(Some(leg[0]));
-            self.rims
-                .extend(own.iter().copied().chain(passed.iter().map(|pass| pass.0)).map(|site| [site, tip]));
-            self.tips.push(tip + 1);
-            ends[0] = tip;
-        }
-        self.budget.spend(BYTES_PER_RIM * cuts.len().max(passed.len()))?;
-        cuts.sort_by(|one, other| one.0.total_cmp(&other.0).then(one.1.cmp(&other.1)));
-        let (whole, mut last, mut paid) = (rate.price * metres, ends[0], 0);
-        for (share, site) in cuts {
-            let next = self.draft.add_vertex(Some(earth::to_centimetres(earth::between(leg, share))));
-            let due = self.units(whole * share);
-            self.draft.add_edge([last, next], due - paid);
-            self.rims.push([site, next]);
-            let [middle, end] = self.leg([own[0], next]);
-            if self.passages.contains_key(&ends[0])
-                && self.straights.reach.is_some_and(|reach| Plane::at(middle).metres(end) <= reach)
-            {
-                self.rims.extend(own.iter().map(|&party| [party, next]));
+    /// With the streets and their links, and how many edges each piece became.
+    pub fn of_streets(
+        given: Given<'a>,
+        streets: &Streets,
+        budget: &Budget,
+    ) -> Result<(Self, Vec<usize>), ImportError> {
+        let draft = Draft { positions: given.sites.positions.clone(), ..Draft::default() };
+        let (mut whole, mut vertex_of_node) =
+            (Whole { draft, ..Whole::default() }, vec![NONE; streets.nodes.len()]);
+        let mut vertex = |draft: &mut Draft, node: usize| {
+            if vertex_of_node[node] == NONE {
+                vertex_of_node[node] = draft.add_vertex(Some(streets.nodes[node])) as u32;
             }
-            (last, paid) = (next, due);
+            vertex_of_node[node] as usize
+        };
+        let used = Vec::from_par_iter(
+            (0..streets.pieces.len()).into_par_iter().filter(|&piece| streets.pieces[piece].is_used),
+        );
+        let ways = Vec::from_par_iter(
+            used.par_chunk_by(|&one, &other| streets.pieces[one].way == streets.pieces[other].way),
+        );
+        let of_ways = |ways: &&[&[usize]], budget: &Budget| {
+            let (mut batch, mut counts) = (Batch::new(&given, usize::MAX, budget), Vec::new());
+            for pieces in *ways {
+                let (way, first) = (streets.way_of(pieces[0]), batch.made.edges.len());
+                counts.extend(pieces.iter().map(|&piece| batch.add_piece(streets, piece, way.price)));
+                batch.describe(first, way.role, &way.class, way.attributes.clone());
+            }
+            Ok((batch.made, counts))
+        };
+        let mut counts = Vec::with_capacity(used.len());
+        for batch in budget.map_spending(&Vec::from_iter(ways.chunks(ITEMS_PER_BATCH)), of_ways) {
+            budget.go_on()?;
+            let (mut made, mut own) = batch?;
+            made.edges
+                .iter_mut()
+                .for_each(|edge| edge.ends = edge.ends.map(|node| vertex(&mut whole.draft, node)));
+            whole.take(made);
+            counts.append(&mut own);
         }
-        self.draft.add_edge([last, ends[1]], self.units(whole) - paid);
-        // A tip is at the door itself.
-        if has_door && self.tips.last() != Some(&(ends[0] + 1)) {
-            self.draft.legend.push(Entry::Bends(first + 1, vec![leg[0]]));
-        }
-        Ok(())
+
+        let links =
+            streets.links.iter().map(|link| link.map(|node| vertex(&mut whole.draft, node))).collect();
+        let leg = |link: &[usize; 2]| link.map(|node| streets.nodes[node]);
+        let all =
+            budget.map_spending(&streets.links, |link, budget| given.straights.along(leg(link), budget));
+        let mut batch = Batch::new(&given, whole.draft.positions.len(), budget);
+        batch.add_straights(links, all.collect::<Result<_, _>>()?, Role::Link, LINK)?;
+        whole.take(batch.made);
+        Ok((Self { given, whole, vertex_of_node }, counts))
     }
 
-    /// Returns how many edges each piece became.
-    pub(super) fn add_streets(&mut self) -> Result<Vec<usize>, ImportError> {
-        let (streets, mut counts) = (self.streets, Vec::new());
-        let used: Vec<_> = (0..streets.pieces.len()).filter(|&piece| streets.pieces[piece].is_used).collect();
-        for pieces in used.chunk_by(|&one, &other| streets.pieces[one].way == streets.pieces[other].way) {
-            self.budget.go_on()?;
-            let (way, first) = (&streets.ways[streets.pieces[pieces[0]].way], self.draft.edges.len());
-            counts.extend(pieces.iter().map(|&piece| self.add_piece(piece, way.price)));
-            self.describe(first, way.role, &way.class, way.attributes.clone());
-        }
-        let links = streets.links.iter().map(|link| link.map(|node| self.vertex(node))).collect();
-        let (straights, leg) = (self.straights, |link: &[usize; 2]| link.map(|node| streets.nodes[node]));
-        let all = self.budget.map_spending(&streets.links, |link, budget| straights.along(leg(link), budget));
-        let all = all.collect::<Result<_, _>>()?;
-        self.add_straights(links, all, Role::Link, LINK)?;
-        Ok(counts)
-    }
-
-    /// Only the running total is rounded, so a piece costs the same however it is cut.
-    fn add_piece(&mut self, piece: usize, price: f64) -> usize {
-        let (polyline, metres) = (&self.streets.pieces[piece].polyline, self.streets.pieces[piece].metres());
-        let stops: Vec<_> = self.streets.stops(piece, 0.0..=metres).collect();
-        let mut bends = polyline[1..polyline.len() - 1].iter().peekable();
-        for pair in stops.windows(2) {
-            let ends = [pair[0].0, pair[1].0].map(|node| self.vertex(node));
-            let [from, to] = [pair[0].1, pair[1].1].map(|along| self.units(price * along));
-            self.draft.add_edge(ends, to.saturating_sub(from));
-            let passed = std::iter::from_fn(|| bends.next_if(|bend| bend.1 <= pair[1].1));
-            let passed: Vec<_> = passed.map(|bend| bend.0).collect();
-            if !passed.is_empty() {
-                self.draft.legend.push(Entry::Bends(self.draft.edges.len(), passed));
+    /// `served` are by their vertices, and `nodes` are those of the streets. Returns what the drops of each cross, in words.
+    pub fn add_sites(
+        &mut self,
+        served: &[(&Point, &Access)],
+        nodes: &[crate::earth::Position],
+        lets_through: impl Fn(&Point, &Access) -> bool + Sync,
+        budget: &Budget,
+    ) -> Result<HashMap<usize, String>, ImportError> {
+        let Self { given, whole, vertex_of_node } = self;
+        // Hardly ever is a site tapped where no street has an edge.
+        let tapped = served.par_iter().flat_map_iter(|(_, access)| access.drops.iter().chain(&access.rim));
+        for &node in Vec::from_par_iter(tapped.filter(|&&node| vertex_of_node[node] == NONE)) {
+            if vertex_of_node[node] == NONE {
+                vertex_of_node[node] = whole.draft.add_vertex(Some(nodes[node])) as u32;
             }
         }
-        stops.len() - 1
+        let (first, given, vertex_of) =
+            (whole.draft.positions.len(), &*given, |node: usize| vertex_of_node[node] as usize);
+        let of_sites = |&start: &usize, budget: &Budget| {
+            let (mut batch, mut crossings) = (Batch::new(given, first, budget), Vec::new());
+            for (vertex, &(site, access)) in (start..).zip(served[start..].iter().take(ITEMS_PER_BATCH)) {
+                let drop_to = |&node: &usize| {
+                    Some(given.straights.drop(
+                        site.place.as_ref()?,
+                        access.door_to(node),
+                        nodes[node],
+                        budget,
+                    ))
+                };
+                let drops = access.drops.iter().filter_map(drop_to).collect::<Result<_, _>>()?;
+                let start = if lets_through(site, access) { batch.passage(vertex) } else { vertex };
+                crossings.extend(
+                    batch
+                        .add_site([vertex, start], site, access, drops, vertex_of)?
+                        .map(|words| (vertex, words)),
+                );
+            }
+            Ok((batch.made, crossings))
+        };
+        let (starts, mut crossings) =
+            (Vec::from_iter((0..served.len()).step_by(ITEMS_PER_BATCH)), HashMap::default());
+        for (&start, batch) in starts.iter().zip(budget.map_spending(&starts, &of_sites)) {
+            budget.go_on()?;
+            budget.tell(Stage::Graph, start, served.len());
+            let (made, own) = batch?;
+            whole.take(made);
+            crossings.extend(own);
+        }
+        Ok(crossings)
     }
 
-    /// Its drops begin at `start`. Returns what they cross, in words.
-    pub(super) fn add_site(
-        &mut self,
-        [vertex, start]: [usize; 2],
-        point: &Point,
-        access: &Access,
-        straights: Vec<Option<Straight<'a>>>,
-    ) -> Result<Option<String>, ImportError> {
-        let parties = self.parties(vertex);
-        self.budget.spend(BYTES_PER_RIM * (parties.len() - 1) * (access.drops.len() + access.rim.len()))?;
-        let drops = Vec::from_iter(access.drops.iter().map(|&node| [start, self.vertex(node)]));
-        let mut tapping = &parties[..];
-        if point.is_source() {
-            // They become groups only now, so that no cable within reach serves them in their exchange's stead.
-            self.draft.groups.extend(&parties[1..]);
-            self.rims.extend(parties[1..].iter().map(|&party| [party, vertex]));
-        }
-        if point.is_source() || (start != vertex && !access.is_in_reach) {
-            tapping = std::slice::from_ref(&start);
-        }
-        for &node in &access.rim {
-            let end = self.vertex(node);
-            self.rims.extend(tapping.iter().map(|&own| [own, end]));
-        }
-        let crossed = self.add_straights(drops, straights, Role::Drop, DROP)?;
-        Ok(crossed.last().copied().flatten().map(|what| {
-            let share = if crossed[0].is_some() { "every one" } else { "one" };
-            format!("{share} of its drops crosses a {what}")
-        }))
+    pub fn into_draft(self) -> Draft {
+        let Whole { draft: Draft { positions, edges, legend, .. }, rims, tips, groups } = self.whole;
+        let mut draft = Draft { positions, edges, legend, ..self.given.sites };
+        draft.groups.extend(&groups);
+        draft.legend.extend((!tips.is_empty()).then_some(Entry::Tips(tips)));
+        rims.into_iter().for_each(|ends| draft.add_edge(ends, 0));
+        draft
     }
 }

@@ -1,5 +1,6 @@
 //! The instance: its graph, the legend that says what that is on the ground, and its file.
 
+mod batch;
 pub mod buildings;
 pub mod cut_off;
 pub mod draft;

@@ -1,5 +1,6 @@
 //! Streets and sites become a draft, with the legend that tells of them.
 
+use super::batch::Given;
 use super::draft::{Draft, Edge};
 use super::graph::Graph;
 use super::legend::Entry;
@@ -7,9 +8,8 @@ use super::recipe::{Recipe, edition};
 use super::spare::Spare;
 use super::straights::Straights;
 use super::{insides, parties};
-use crate::budget::Stage;
 use crate::error::quote;
-use crate::hashing::HashMap;
+use crate::parallel::drop_aside;
 use crate::price::ground::Ground;
 use crate::price::row::DROP;
 use crate::price::tariffs::Price;
@@ -51,7 +51,11 @@ impl Survey {
     pub fn draft(self, budget: &Budget) -> Result<Drafted, ImportError> {
         let Self { mut streets, mut sites, ground, rules, mut report, notes: own_notes, is_variant } = self;
         let scale = Scale { places: ground.tariffs.places() };
-        sites.iter_mut().for_each(|site| round_revenue(site, scale, &mut report));
+        let is_too_fine =
+            |site: &&mut Site| site.revenue.as_ref().is_some_and(|own| own.units(scale).is_none());
+        for site in Vec::from_par_iter(sites.par_iter_mut().filter(is_too_fine)) {
+            round_revenue(site, scale, &mut report);
+        }
         links::add(&mut streets, &ground, rules.snap, budget, &mut report)?;
         let (points, point_of) = points::of(&sites);
         let housed = sites.par_iter().zip(&point_of);
@@ -60,7 +64,7 @@ impl Survey {
             .par_iter_mut()
             .zip(&points)
             .for_each(|(own, site)| own.is_in_reach |= site.stays && !own.is_some());
-        let served: Vec<_> = points.iter().zip(&access).filter(|(_, access)| access.is_some()).collect();
+        let served: Vec<_> = points.par_iter().zip(&access).filter(|(_, access)| access.is_some()).collect();
         let mut vertices = 0..;
         let vertices =
             Vec::from_iter(access.iter().map(|own| own.is_some().then(|| vertices.next()).flatten()));
@@ -71,7 +75,10 @@ impl Survey {
             stranded::refuse(left_out.map(|(site, _)| site), &streets, rules)?;
         }
 
-        let positions = served.iter().map(|(point, _)| point.place.as_ref().map(|place| place.at)).collect();
+        let positions = Vec::from_par_iter(
+            served.par_iter().map(|(point, _)| point.place.as_ref().map(|place| place.at)),
+        );
+        let positions = positions.into_iter().collect();
         sites.par_iter_mut().zip(&vertices).for_each(|(site, vertex)| {
             let is_due = vertex.is_some() && !site.is_connected && !site.is_source;
             site.fee = ground.tariffs.fees.of(site.premises(), scale).filter(|_| is_due);
@@ -95,45 +102,27 @@ impl Survey {
         }
         report_drop_price(&ground, &mut report);
         let straights = Straights::new(&draft, &ground, rules.reach);
-        let mut graph = Graph::new(draft, others, &streets, &straights, budget);
-        let pieces = graph.add_streets()?;
-        let mut crossings = HashMap::default();
-        let drops_of = |(site, access): &(&Point, &Access), budget: &Budget| {
-            let drop_to = |&node: &usize| {
-                Some(straights.drop(site.place.as_ref()?, access.door_to(node), streets.nodes[node], budget))
-            };
-            access.drops.iter().filter_map(drop_to).collect()
-        };
-        for ((vertex, (site, access)), drops) in
-            served.iter().enumerate().zip(budget.map_spending(&served, drops_of))
-        {
-            budget.go_on()?;
-            budget.tell(Stage::Graph, vertex, served.len());
-            let start = if lets_through(site, access) { graph.passage(vertex) } else { vertex };
-            crossings
-                .extend(graph.add_site([vertex, start], site, access, drops?)?.map(|words| (vertex, words)));
-        }
+        let (mut graph, pieces) =
+            Graph::of_streets(Given { sites: draft, others, straights: &straights }, &streets, budget)?;
+        let metres: f64 =
+            streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
+        let (spare, &Streets { tracing, is_of_this_release: taps_every_wall, spares_buildings, .. }) =
+            (Some(Spare::of(&streets)), &streets);
+        // The drops and the legend will take the room of what is done with.
+        let nodes = std::mem::take(&mut streets.nodes);
+        drop_aside(streets);
+        let crossings = graph.add_sites(&served, &nodes, lets_through, budget)?;
+        drop(served);
+        drop_aside((nodes, points, access, point_of));
         for (site, vertex) in sites.iter().zip(&vertices) {
             if let Some(detail) = vertex.and_then(|vertex| crossings.get(&vertex)) {
                 report.add(Kind::Barrier, &format!("site {}", site.id), detail, site.at);
             }
         }
-        let Graph { mut draft, rims, tips, .. } = graph;
-        draft.legend.extend((!tips.is_empty()).then_some(Entry::Tips(tips)));
-        rims.into_iter().for_each(|ends| draft.add_edge(ends, 0));
+        let mut draft = graph.into_draft();
         let warnings = ground.tariffs.hidden();
         warnings.iter().for_each(|warning| report.add(Kind::HiddenTariff, "tariffs", warning, None));
-        let metres: f64 =
-            streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
-        let (spare, &Streets { tracing, is_of_this_release: taps_every_wall, spares_buildings, .. }) =
-            (Some(Spare::of(&streets)), &streets);
         drop(straights);
-        drop((served, point_of));
-        // The legend will take their room.
-        rayon::join(
-            || drop(streets),
-            || rayon::join(|| drop(points), || access.into_par_iter().for_each(drop)),
-        );
         if draft.positions.is_empty() {
             // A file has a vertex, even with nothing to serve.
             draft.add_vertex(Some(sites.iter().find_map(|site| site.at).unwrap_or_default()));
@@ -170,43 +159,28 @@ impl Survey {
             spares_buildings,
             notes: own_notes,
         };
-        let head =
-            [Entry::Geographic].into_iter().chain(notes.iter().chain(&warnings).cloned().map(Entry::Note));
-        let findings = report.findings.into_iter().map(|finding| Entry::Finding(finding.into()));
-        put_first(
-            &mut draft.legend,
-            head.collect(),
-            sites,
-            findings.chain([Entry::Recipe(recipe.into())]).collect(),
+        let mut legend = vec![Entry::Geographic];
+        legend.reserve_exact(
+            notes.len() + warnings.len() + sites.len() + report.findings.len() + 1 + draft.legend.len(),
         );
+        legend.extend(notes.iter().chain(&warnings).cloned().map(Entry::Note));
+        legend.par_extend(sites.into_par_iter().map(|site| Entry::Site(site.into())));
+        legend.extend(report.findings.into_iter().map(|finding| Entry::Finding(finding.into())));
+        legend.push(Entry::Recipe(recipe.into()));
+        legend.par_extend(std::mem::take(&mut draft.legend));
+        draft.legend = legend;
         Ok(Drafted { draft, remarks: [vec![summary], notes].concat(), warnings })
     }
-}
-
-/// In place, and a million sites at a time, since a copy of either would take gigabytes.
-fn put_first(legend: &mut Vec<Entry>, head: Vec<Entry>, mut sites: Vec<Site>, rest: Vec<Entry>) {
-    let mut boxed = Vec::new();
-    while !sites.is_empty() {
-        let last = sites.par_drain(sites.len().saturating_sub(1 << 20)..);
-        boxed.push(Vec::from_par_iter(last.map(Box::new)));
-        sites.shrink_to_fit();
-    }
-    let (count, sites) = (legend.len(), boxed.iter().map(Vec::len).sum::<usize>());
-    legend.reserve_exact(head.len() + sites + rest.len());
-    legend.extend(head.into_iter().chain(boxed.into_iter().rev().flatten().map(Entry::Site)).chain(rest));
-    legend.rotate_left(count);
 }
 
 fn round_revenue(site: &mut Site, scale: Scale, report: &mut Report) {
     let Some(revenue) = &mut site.revenue else { return };
     let text = revenue.to_string();
-    if scale.parse(&text).is_none() {
-        let places = scale.places as usize;
-        site.stated_revenue = Some(revenue.clone());
-        *revenue = Amount::parse(&format!("{:.places$}", text.parse().unwrap_or(0.0))).unwrap_or_default();
-        let detail = format!("its revenue of {text} counts as {revenue}");
-        report.add(Kind::Rounded, &format!("site {}", site.id), detail, site.at);
-    }
+    let places = scale.places as usize;
+    site.stated_revenue = Some(revenue.clone());
+    *revenue = Amount::parse(&format!("{:.places$}", text.parse().unwrap_or(0.0))).unwrap_or_default();
+    let detail = format!("its revenue of {text} counts as {revenue}");
+    report.add(Kind::Rounded, &format!("site {}", site.id), detail, site.at);
 }
 
 fn check_reached(sites: &[Site], vertices: &[Option<usize>], rules: Rules) -> Result<(), ImportError> {

@@ -3,6 +3,7 @@
 use super::pieces::Piece;
 use super::ways::Way;
 use crate::price::role::Role;
+use rayon::prelude::*;
 
 /// What counts as one road.
 #[derive(Clone, Copy, PartialEq)]
@@ -61,7 +62,7 @@ fn chains(
     let ends = Vec::from_iter(wanted.flat_map(|piece| [(piece, 0), (piece, 1)]));
     let node = |&(piece, side): &End| pieces[piece].ends[side];
     let (mut by_node, mut beyond) = (ends.clone(), vec![[None; 2]; pieces.len()]);
-    by_node.sort_by_cached_key(node);
+    by_node.par_sort_by_cached_key(node);
     for meeting in by_node.chunk_by(|one, other| node(one) == node(other)) {
         if let [one, other] = *meeting
             && leads_on(one, other)

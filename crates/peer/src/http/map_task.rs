@@ -2,7 +2,7 @@
 
 use super::refusal::bad_input;
 use api::ErrorKind;
-use maps::gis::write;
+use maps::gis::write::{self, Spool, Table};
 use maps::plan::{Detail, Plan};
 use serde::{Deserialize, Serialize};
 use std::io::Write;
@@ -104,15 +104,30 @@ fn spooled(
 impl Format {
     pub fn write(self, plan: &Plan, reply: &mut dyn Write) -> Done {
         let written = match self {
-            Self::Geojson => plan.write_geojson(reply),
-            Self::Gpkg => spooled(reply, |file| plan.write_geopackage(file)),
             Self::Parquet => plan.write_geoparquet(reply),
             Self::Shapefiles => spooled(reply, |file| plan.write_shapefiles(file)),
-            Self::Xlsx => write::xlsx(&plan.bill.layer(), reply),
             Self::Csv => plan.write_csv(reply),
+            _ => return self.write_in_slabs(plan, reply),
+        };
+        written.map_err(unavailable)
+    }
+
+    pub fn write_packed(self, plan: Plan<Spool>, reply: &mut dyn Write) -> Done {
+        match self {
+            Self::Parquet | Self::Shapefiles | Self::Csv => self.write(&plan.unpacked(), reply),
+            _ => self.write_in_slabs(&plan, reply),
+        }
+    }
+
+    fn write_in_slabs(self, plan: &Plan<impl Table>, reply: &mut dyn Write) -> Done {
+        let written = match self {
+            Self::Geojson => plan.write_geojson(reply),
+            Self::Gpkg => spooled(reply, |file| plan.write_geopackage(file)),
+            Self::Xlsx => write::xlsx(&plan.bill.layer(), reply),
             Self::Bill => write::csv(&plan.bill.layer(), reply),
             Self::Report => plan.write_layer(&plan.report, reply),
             Self::Figures => return write_json(&plan.figures(), reply),
+            Self::Parquet | Self::Shapefiles | Self::Csv => unreachable!("these need all rows at once"),
             Self::Roads => return Err(bad_input("the roads are those of a job, and no part of a plan").0),
         };
         written.map_err(unavailable)

@@ -70,7 +70,9 @@ pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), Impo
     }
     // Some programs end every row with a delimiter, and not the headings.
     let width = sheet.rows.iter().map(|row| row.cells.len()).min().unwrap_or(0).max(sheet.headings.len());
-    all_or_faults(in_order(&sheet.rows, |row| checker.check(row, width)))?;
+    if sheet.rows.par_iter().any(|row| checker.check(row, width).is_err()) {
+        all_or_faults(in_order(&sheet.rows, |row| checker.check(row, width)))?;
+    }
     let fullest = sheet.rows.iter().map(|row| row.cells.len()).max().unwrap_or(0).min(sheet.headings.len());
     let is_short =
         |row: &&Line| row.number == number && row.cells.len() < fullest && !text.ends_with(['\r', '\n']);

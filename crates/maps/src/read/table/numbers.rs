@@ -4,7 +4,6 @@
 use super::rows::{Cell, Table};
 use crate::ImportError;
 use crate::error::quote;
-use crate::parallel::in_order;
 use crate::read::sheet::columns::{Column, LATITUDE, LONGITUDE, REVENUE};
 use crate::read::sheet::currency;
 use crate::read::sheet::decimal_mark::DecimalMark;
@@ -51,7 +50,9 @@ impl Table<'_> {
     }
 
     pub fn numbers(&self, column: Column) -> Numbers {
-        let usual = self.places_have(DecimalMark::Comma).then_some(DecimalMark::Comma).or(self.usual_mark);
+        let usual = (self.has(column) && self.places_have(DecimalMark::Comma))
+            .then_some(DecimalMark::Comma)
+            .or(self.usual_mark);
         // A price or a length may well have three decimals. A revenue hardly has, so all else must speak for the point: commas
         // between the cells, points in the coordinates, and no `1.200`, whose last zero is of no use in a fraction.
         let is_round = |row| {
@@ -81,7 +82,10 @@ impl Table<'_> {
             let mark = DecimalMark::shown_by(&cell);
             (currency::split(cell.text).1, mark.map(|mark| (mark, cell.text.contains(mark.other().letter()))))
         };
-        for (currency, mark) in in_order(&self.rows, signs) {
+        let rows = if self.has(column) { &self.rows[..] } else { &[] };
+        let signs =
+            rows.par_iter().map(signs).filter(|(currency, mark)| currency.is_some() || mark.is_some());
+        for (currency, mark) in Vec::from_par_iter(signs) {
             numbers.currencies.extend(currency.map(str::to_owned));
             if let Some((mark, has_thousands)) = mark {
                 numbers.is_used[mark as usize] = true;

@@ -10,7 +10,10 @@ use crate::read::ledger::Account;
 use crate::read::sheet::columns::{Column, PRICE, TARIFF_CLASS};
 use crate::read::sheet::decimal_mark::DecimalMark;
 use crate::read::sheet::{CUT_SHORT, Line, NOT_WORKED_OUT, Value, WORK_IT_OUT, is_amount, no_title};
+use rayon::prelude::*;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub struct Table<'a> {
     pub file: &'a str,
@@ -228,10 +231,18 @@ impl<'a> Table<'a> {
     }
 
     /// The same, on all threads.
-    pub fn each_at_once<T: Send>(
+    pub fn each_at_once<T: Send + Default>(
         &self,
         read: impl Fn(&Row) -> Result<T, ImportError> + Sync,
     ) -> Result<Vec<T>, ImportError> {
+        // Each goes straight to its place, unless there are faults to be listed.
+        let is_sound = AtomicBool::new(true);
+        let own = |row| read(row).inspect_err(|_| is_sound.store(false, Relaxed)).unwrap_or_default();
+        let all = Vec::from_par_iter(self.rows.par_iter().map(own));
+        if is_sound.into_inner() {
+            return self.require_whole().map(|()| all);
+        }
+        drop(all);
         self.gather(in_order(&self.rows, read))
     }
 

@@ -16,7 +16,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use maps::Budget;
 use maps::gis::{Fields, Source, write};
-use maps::plan::{Comparison, Detail, Drawing, Figures};
+use maps::plan::{Comparison, Country, Detail, Drawing, Figures};
 use protocol::JobId;
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
@@ -190,8 +190,19 @@ pub fn write_plan(
     if let Some(instance) = loaded.file() {
         detail.check(instance).map_err(|error| bad_input(error).0)?;
     }
-    let atlas = loaded.atlas(&file).map_err(|failure| ErrorKind::Refused.because(failure))?.in_detail(detail);
-    drop((file, loaded));
+    let atlas = if format != Format::Roads && Country::is_one(&file, &detail) {
+        drop(loaded);
+        let refuse = |error| ErrorKind::Refused.because(error);
+        let country = Country::new(file, detail).map_err(refuse)?;
+        if let Some(laying) = answer.edges.as_ref().and_then(|edges| country.lay(edges)) {
+            return format.write_packed(laying.draw(&answer, &|_| ()).map_err(refuse)?, reply);
+        }
+        country.atlas().map_err(refuse)?
+    } else {
+        let atlas = loaded.atlas(&file).map_err(|failure| ErrorKind::Refused.because(failure))?;
+        drop((file, loaded));
+        atlas.in_detail(detail)
+    };
     if format == Format::Roads {
         return atlas.write_roads(reply).map_err(unavailable);
     }
