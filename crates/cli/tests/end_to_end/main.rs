@@ -21,6 +21,7 @@ mod memory;
 mod monitoring;
 mod no_threads;
 mod numbers;
+mod pieces;
 mod planning;
 mod receipts;
 mod recovering;
