@@ -41,7 +41,7 @@ def run_in_one_shell(commands, folder):
     return log.read_text().split(NEXT_STEP)
 
 
-@pytest.mark.parametrize("example", ["town", "backbone", "country"])
+@pytest.mark.parametrize("example", ["town", "backbone", "country", "bid"])
 def test_a_worked_example_prints_what_its_page_shows(example, tmp_path):
     commands, shown = zip(*steps(ROOT / f"docs/guide/{example}.md"), strict=True)
     assert any(shown)

@@ -6,6 +6,7 @@ macro_rules! eprintln {
 }
 
 mod batch;
+mod bill;
 mod certificate;
 mod commands;
 mod copies;

@@ -14,7 +14,7 @@ use std::sync::Mutex;
 pub enum Map {
     Whole(Box<Atlas>),
     /// Nothing of it is unpacked until there is an answer.
-    InPieces(Country),
+    InPieces(Box<Country>),
 }
 
 pub enum Drawn {

@@ -1,5 +1,6 @@
 //! A plan as files for QGIS and for spreadsheets.
 
+use crate::bill::show_bill;
 use crate::exit::Exit;
 use crate::formats;
 use crate::map::{Drawn, Map};
@@ -7,9 +8,10 @@ use crate::{output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::Answer;
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use maps::Atlas;
-use maps::gis::write::{self, Table};
-use maps::plan::{Bill, Country, Detail, Plan};
+use maps::gis::Source;
+use maps::gis::write::Table;
+use maps::plan::{Assumptions, Bill, Catalogue, Country, Detail, Outlook, Plan};
+use maps::{Atlas, Budget};
 use peer::loader::Loaded;
 use std::io::stdout;
 use std::path::PathBuf;
@@ -36,7 +38,7 @@ pub struct PlanFiles {
     #[arg(long, visible_aliases = ["shapefile", "shp"], value_name = "OUT", value_parser = formats::named(formats::ARCHIVE))]
     shapefiles: Option<PathBuf>,
 
-    /// Write cables.geojson, sites.geojson, report.geojson and bill.csv into this folder
+    /// Write cables.geojson, sites.geojson, report.geojson, bill.csv and any equipment.geojson into this folder
     #[arg(long, value_name = "DIR", value_parser = PathBufValueParser::new().map(Layers::in_folder))]
     layers: Option<Layers>,
 
@@ -56,6 +58,26 @@ pub struct PlanFiles {
     #[arg(long, value_name = "METRES")]
     optical_reach: Option<f64>,
 
+    /// Place the cheapest cabinets, splitters and cables for the plan's tree, from a sheet such as examples/equipment.csv
+    #[arg(long, value_name = "SHEET")]
+    pub equipment: Option<PathBuf>,
+
+    /// For the business case: the share of the premises passed that will be connected, such as 40% [default: 100%]
+    #[arg(long, value_name = "SHARE")]
+    take_up: Option<String>,
+
+    /// What a connected premise brings in a year, at the sites that have no `revenue`
+    #[arg(long, value_name = "AMOUNT")]
+    yearly_revenue: Option<f64>,
+
+    /// The years that the business case is over, and the sites' revenues too
+    #[arg(long)]
+    years: Option<f64>,
+
+    /// The yearly rate by which later revenue is discounted, such as 8%
+    #[arg(long, value_name = "SHARE")]
+    discount: Option<String>,
+
     /// Give each cable all of its road's attributes, and not only those that priced it or name it
     #[arg(long)]
     all_attributes: bool,
@@ -68,13 +90,13 @@ pub struct PlanFiles {
 #[derive(Clone)]
 struct Layers {
     folder: PathBuf,
-    files: [PathBuf; 4],
+    files: [PathBuf; 5],
 }
 
 impl Layers {
     fn in_folder(folder: PathBuf) -> Self {
-        let files =
-            ["cables.geojson", "sites.geojson", "report.geojson", "bill.csv"].map(|name| folder.join(name));
+        let files = ["cables.geojson", "sites.geojson", "report.geojson", "bill.csv", "equipment.geojson"]
+            .map(|name| folder.join(name));
         Self { folder, files }
     }
 }
@@ -113,20 +135,44 @@ impl PlanFiles {
     }
 
     pub fn has_detail(&self) -> bool {
-        self.phases.is_some() || self.optical_reach.is_some()
+        self.is_for_a_plan() || self.has_outlook()
+    }
+
+    /// A business case shows in a curve too.
+    pub fn is_for_a_plan(&self) -> bool {
+        self.phases.is_some() || self.optical_reach.is_some() || self.equipment.is_some()
+    }
+
+    pub fn shows_case(&self) -> bool {
+        self.has_outlook() || self.equipment.is_some()
+    }
+
+    fn has_outlook(&self) -> bool {
+        self.take_up.is_some() || self.years.is_some()
     }
 
     /// For a command that will neither write a plan nor show its bill.
     pub fn warn_of_idle_detail(&self) {
         if self.has_detail() && !self.are_wanted() {
             eprintln!(
-                "warning: --phases and --optical-reach show nothing here. Ask for a plan's file, such as --gpkg"
+                "warning: --phases and --optical-reach show nothing here, and nor does --equipment or a business case. Ask for a plan's file, such as --gpkg"
             );
         }
     }
 
     pub fn detail(&self) -> Result<Detail> {
-        Ok(Detail::new(self.all_attributes, self.optical_reach, self.phases.as_deref())?)
+        let mut detail = Detail::new(self.all_attributes, self.optical_reach, self.phases.as_deref())?;
+        let Self { take_up, yearly_revenue, years, discount, .. } = self;
+        let [take_up, discount] = [take_up, discount].map(Option::as_deref);
+        detail.outlook =
+            Outlook::new(Assumptions { take_up, yearly_revenue: *yearly_revenue, years: *years, discount })?;
+        if let Some(path) = &self.equipment {
+            output::ensure_usable(self.paths(), &[path])?;
+            let name = &path.display().to_string();
+            let bytes = &std::fs::read(path).with_context(|| name.clone())?;
+            detail.equipment = Some(Catalogue::read(&Source { name, bytes }.into(), &Budget::unlimited())?);
+        }
+        Ok(detail)
     }
 
     /// It is called before any waiting, so that a plan that cannot be written is refused at once.
@@ -139,12 +185,14 @@ impl PlanFiles {
             return Ok(None);
         }
         if self.draws_by_districts(file)? {
-            return Ok(Some(Map::InPieces(self.country(file.to_vec())?)));
+            return Ok(Some(Map::InPieces(self.country(file.to_vec())?.into())));
         }
         if let Some(instance) = loaded.file() {
             detail.check(instance)?;
         }
-        let atlas = loaded.atlas(file)?.in_detail(detail);
+        let atlas = loaded.atlas(file)?;
+        atlas.check(&detail)?;
+        let atlas = atlas.in_detail(detail);
         self.prepare(&atlas).map(|()| Some(Map::Whole(atlas.into())))
     }
 
@@ -236,13 +284,15 @@ impl PlanFiles {
         }
         // If the plan could not be written, its edges are the only copy of the tree.
         let is_bare = self.no_edges && written.is_ok();
-        let has_bill = |plan: &Summary| is_of_roads || plan.bill.has_revenues() || plan.bill.has_phases();
+        let has_bill = |plan: &Summary| {
+            is_of_roads || plan.bill.has_revenues() || plan.bill.has_phases() || self.has_outlook()
+        };
         match plan.as_ref().filter(|plan| answer.edges.is_some() && has_bill(plan)) {
             _ if as_json && is_bare => show::json(&Answer { edges: None, ..answer.clone() })?,
             _ if as_json => show::json(answer)?,
             Some(plan) => {
                 show::write_edges(stdout(), edges)?;
-                show_bill(&plan.bill)?;
+                show_bill(&plan.bill, self.shows_case())?;
                 show::write_answer(stdout(), answer, &[])?;
             }
             None if is_bare => show::write_answer(stdout(), answer, &[])?,
@@ -276,10 +326,13 @@ impl PlanFiles {
         self.geojson.iter().try_for_each(|path| output::write(path, |out| plan.write_geojson(out)))?;
         let write_bill = |path: &PathBuf| formats::write_sheet(path, &plan.bill.layer());
         self.bill.iter().try_for_each(write_bill)?;
-        let Some(Layers { files: [cables, sites, report, bill], .. }) = &self.layers else { return Ok(()) };
+        let Some(Layers { files: [cables, sites, report, bill, equipment], .. }) = &self.layers else {
+            return Ok(());
+        };
         write_bill(bill)?;
         [(cables, &plan.cables as &dyn Table), (sites, &plan.sites), (report, &plan.report)]
             .into_iter()
+            .chain(plan.equipment.as_ref().map(|layer| (equipment, layer as _)))
             .try_for_each(|(path, layer)| output::write(path, |out| plan.write_layer(layer, out)))
     }
 }
@@ -297,10 +350,4 @@ fn summed_up(
     let summary = Summary { notes: std::mem::take(&mut plan.notes), bill: std::mem::take(&mut plan.bill) };
     maps::drop_aside(plan);
     (Some(summary), written)
-}
-
-pub fn show_bill(bill: &Bill) -> Result<()> {
-    let columns = &["class", "status", "structure", "metres", "rate", "cost", "sites", "premises", "revenue"];
-    show::layer::<9>(&write::Layer { columns, ..bill.layer() }, 3)?;
-    Ok(show::line(bill.tally())?)
 }

@@ -26,6 +26,11 @@ pub fn apportion(shares: Vec<f64>, total: Amount) -> Vec<Amount> {
     (0..sums.len()).into_par_iter().with_min_len(LEAST_PER_THREAD).map(pay).collect()
 }
 
+/// To hundredths.
+pub fn money(amount: f64) -> Amount {
+    Amount::parse(&format!("{:.2}", amount + 0.0)).unwrap_or_default()
+}
+
 pub(crate) fn decimal(amount: &Amount) -> Option<Decimal> {
     amount.to_string().parse().ok()
 }

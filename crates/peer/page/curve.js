@@ -6,7 +6,7 @@ import { showTarget } from "./reading.js";
 import { cancelTrials, lacksTrials, trace } from "./trials.js";
 
 const STATUSES = { optimal: "Optimal", feasible: "Meets the target", infeasible: "No plan", unknown: "None found" };
-const AMOUNTS = { spend: "Spend", per_premise: "Per premise", revenue: "Revenue", price: "Best if a premise is worth" };
+const AMOUNTS = { spend: "Spend", per_premise: "Per premise", revenue: "Revenue", margin: "Margin", price: "Best if a premise is worth" };
 
 const dialog = find("#curve");
 const form = dialog.querySelector("form");
@@ -48,7 +48,7 @@ function verdict({ target, status, premises, spend, least_spend, most_premises }
 }
 
 function draw({ points, plot }) {
-  const amounts = Object.keys(AMOUNTS).filter((key) => points.some((point) => Number(point[key]) > 0));
+  const amounts = Object.keys(AMOUNTS).filter((key) => points.some((point) => Number(point[key] ?? 0) !== 0));
   const columns = amounts.map((key) => money(points.map((point) => point[key])));
   const line = (tag, cells, className = "") => element("tr", { className }, ...cells.map((cell) => element(tag, {}, cell)));
   const row = (point) => {

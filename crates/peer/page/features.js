@@ -11,6 +11,7 @@ export const LOOKS = {
   unserved: "Not served",
   unpriced: "Not served",
   served: null,
+  cabinet: "Cabinet",
   exchange: "Exchange",
   existing: "Existing cable",
   kept: "Kept",
@@ -29,7 +30,8 @@ export function look({ kind, change, status, serve, served, source }) {
   if (!kind) return "finding";
   if (kind === "cable") return change ?? status ?? "new";
   if (change && change !== "kept") return change;
-  if (source === true) return "exchange";
+  if (kind === "cabinet") return "cabinet";
+  if (source === true && status !== "does_not_pay") return "exchange";
   if (kind === "town") return !serve ? "junction" : status in SITE_STATUSES ? "unserved" : "served";
   return served ? "served" : "unserved";
 }
@@ -47,6 +49,7 @@ export function describe(properties) {
   const facts = asTexts(properties);
   const join = (...parts) => parts.filter(Boolean).join(", ");
   if (!facts.kind) return `${facts.feature}: ${facts.detail}`;
+  if (facts.kind === "cabinet") return `${facts.cabinet}: ${facts.model}, for ${count(facts.premises, "premise")}`;
   if (facts.kind !== "cable") {
     const revenue = facts.revenue != null && `revenue ${amount(facts.revenue)}`;
     return join(facts.name, facts.site && facts.site !== facts.name && `id ${facts.site}`, facts.source === true && "exchange", facts.change, SITE_STATUSES[facts.status], facts.too_far && "too far", revenue);
@@ -63,6 +66,10 @@ export function figures(properties) {
   const row = (name, value, write = String) => (value == null || value === false ? [] : [[name, write(value)]]);
   if (!facts.kind) return { title: describe(facts), rows: [] };
   const shared = [row("Exchange", facts.source !== true && facts.exchange), row("Phase", facts.phase), row("Change", facts.change)];
+  if (facts.kind === "cabinet") {
+    const rows = [row("Model", facts.model), row("Premises", facts.premises, number), row("Cost", facts.cost, amount)];
+    return { title: facts.cabinet, rows: [...rows, ...shared].flat() };
+  }
   if (facts.kind === "cable") {
     const rows = [
       row("Status", facts.status),
@@ -71,6 +78,9 @@ export function figures(properties) {
       row("Rate a metre", facts.rate, amount),
       row("Cost", facts.cost, amount),
       row("Premises beyond", facts.premises_beyond, number),
+      row("Fibres", facts.cable_size && `${number(facts.fibres)} of ${number(facts.cable_size)}`),
+      row("Feeder fibres", facts.feeder_fibres || null, number),
+      row("Private way", facts.private_way, () => "yes"),
       row("Dark if it is cut", facts.premises_dark, number),
       row("Runs from", facts.class && facts.from != null ? `${facts.from} to ${facts.to}` : null),
       row("Crosses", facts.crosses),
@@ -81,12 +91,14 @@ export function figures(properties) {
   const id = facts.kind === "site" ? facts.site : facts.town;
   const rows = [
     row("Id", !!facts.name && facts.name !== id && id),
-    row("Status", facts.source === true ? "exchange" : (SITE_STATUSES[facts.status] ?? facts.status)),
+    row("Status", facts.source === true ? (facts.status === "does_not_pay" ? "exchange, not opened" : "exchange") : (SITE_STATUSES[facts.status] ?? facts.status)),
     row("Served before", facts.was_served, () => "yes"),
     row("Premises", facts.premises, number),
     row("Cost per premise", costPerPremise(facts), roughly),
     row("Share of the cost", facts.cost_share, amount),
     row("Of that, to connect", facts.connection_cost, amount),
+    row("Cost to open", facts.opening_cost, amount),
+    row("Cabinet", facts.cabinet),
     row("Revenue", facts.revenue, amount),
     row("Route", facts.route_metres, metres),
     row("Too far", facts.too_far, () => "yes"),

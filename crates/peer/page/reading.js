@@ -2,6 +2,8 @@
 
 import { find, write } from "./dom.js";
 
+const MOST_SHEET_BYTES = 8000;
+
 const form = find("#detail form");
 const colouring = find("#colouring");
 
@@ -56,9 +58,29 @@ export function rejectDetail({ kind, message }) {
   return true;
 }
 
-form.onsubmit = (event) => {
+/** It travels in the query, as text. A spreadsheet may have saved it in UTF-16, or in the code page of Windows. */
+async function readSheet(file) {
+  const bytes = new Uint8Array(await file.arrayBuffer());
+  if (bytes.length > MOST_SHEET_BYTES || (bytes[0] === 0x50 && bytes[1] === 0x4b)) {
+    throw new Error(`Save ${file.name} as a .csv of up to ${MOST_SHEET_BYTES} bytes.`);
+  }
+  try {
+    return new TextDecoder({ 255: "utf-16le", 254: "utf-16be" }[bytes[0]], { fatal: true }).decode(bytes);
+  } catch {
+    return new TextDecoder("windows-1252").decode(bytes);
+  }
+}
+
+form.onsubmit = async (event) => {
   event.preventDefault();
-  detail = Object.fromEntries([...new FormData(form)].filter(([, value]) => value.trim()));
+  const fields = new FormData(form);
+  const [sheet] = form.elements.equipment.files;
+  try {
+    fields.set("equipment", sheet ? await readSheet(sheet) : "");
+  } catch ({ message }) {
+    return write(find("#detail-error"), message);
+  }
+  detail = Object.fromEntries([...fields].filter(([, value]) => value.trim()));
   write(find("#detail-error"), "");
   if (detail.optical_reach) find("#outliers").open = true;
   changed();

@@ -11,12 +11,21 @@ const LEDGER = {
   structure: "Structure",
   tariff_row: "Tariff row",
   metres: "Metres",
+  count: "Count",
   rate: "× Rate",
   rounding: "+ Rounding",
   cost: "= Spent",
   sites: "Sites",
   premises: "Premises",
   revenue: "Revenue",
+  equipment: "Equipment",
+  outlay: "Outlay",
+  passed: "Passed",
+  connected: "Connected",
+  income: "Income",
+  margin: "Margin",
+  payback_years: "Years to pay back",
+  subsidy: "Subsidy",
 };
 
 const metres = (value) => (value == null ? "" : number(Math.round(value)));
@@ -38,7 +47,7 @@ function showLedger(bill) {
   const writer = (key) => {
     if (["class", "status", "structure"].includes(key)) return String;
     const amount = money(bill.map((item) => item[key]));
-    return key === "rounding" ? (value) => signed(value, amount) : amount;
+    return ["rounding", "margin"].includes(key) ? (value) => signed(value, amount) : amount;
   };
   const writers = keys.map(writer);
   const cells = (item) => keys.map((key, at) => element("td", {}, item[key] == null ? "" : writers[at](item[key])));
@@ -66,6 +75,14 @@ export function showBill(bill) {
   const takings = bill.filter((item) => item.revenue != null);
   const amount = money(bill.flatMap((item) => [item.cost, item.revenue]));
   const words = takings.map((item) => `${item.class}: ${amount(item.revenue)}, at ${count(item.sites, "site")}`);
+  const { outlay, margin, payback_years, subsidy } = bill.find((item) => item.class === "total") ?? {};
+  const figures = [
+    outlay != null && `with equipment: ${amount(outlay)}`,
+    margin != null && `margin: ${signed(margin, amount)}`,
+    payback_years != null && `years to pay back: ${number(payback_years)}`,
+    subsidy > 0 && `subsidy to close the gap: ${amount(subsidy)}`,
+  ];
+  words.push(...figures.filter(Boolean));
   const rows = spent.map((item) => [name(item), metres(item.metres), amount(item.cost)]);
   showTable(["Class", "Metres", "Spent"], rows, words.join("\n"));
   write(find("#difference"), "");

@@ -37,6 +37,8 @@ class Point:
     sites: int | None
     least_spend: Decimal | int | None
     most_premises: int | None
+    new_premises: int | None = None
+    margin: Decimal | int | None = None
 
 
 def import_map(output: str | Path, *, columns: Mapping[str, str] | None = None, **flags: Any) -> Path:

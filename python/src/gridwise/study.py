@@ -148,7 +148,7 @@ class Study:
         self._ask("compare", *answers, "--gpkg" if Path(path).suffix.lower() == ".gpkg" else "--geojson", path)
 
     def write(self, plan: Plan, **flags: Any) -> None:
-        """Writes its files, as `gridwise plan` does with these flags, such as `gpkg`, `bill` and `optical_reach`.
+        """Writes its files, as `gridwise plan` does with these flags, such as `gpkg`, `bill`, `equipment` and `take_up`.
 
         `phases` is a list of budgets.
         """
@@ -156,16 +156,19 @@ class Study:
         self._tell_unit()
 
     def layers(self, plan: Plan, **flags: Any) -> dict[str, list[dict[str, Any]]]:
-        """The rows of its `cables`, `sites` and `bill`, such as `pandas.DataFrame` takes. The instance must have places."""
+        """The rows of its `cables`, `sites`, `bill` and any `equipment`, such as `pandas.DataFrame` takes. The instance must have places."""
         path = Path(self._scratch.name, "plan.geojson")
         self.write(plan, geojson=path, **flags)
         drawn = json.loads(path.read_bytes(), parse_float=Decimal)
         rows = [feature["properties"] for feature in drawn["features"]]
-        return {
+        layers = {
             "cables": [row for row in rows if row["kind"] == "cable"],
-            "sites": [row for row in rows if row["kind"] != "cable"],
+            "sites": [row for row in rows if row["kind"] in ("site", "town")],
             "bill": drawn["bill"],
         }
+        if flags.get("equipment") is not None:
+            layers["equipment"] = [row for row in rows if row["kind"] in ("cabinet", "splitter")]
+        return layers
 
     def curve(self, **flags: Any) -> list[Point]:
         """`gridwise.curve` of the first plan's instance."""
@@ -176,7 +179,7 @@ class Study:
 
     def _in_own_numbers(self, point: Point) -> Point:
         back = self._unit.back
-        amounts: dict[str, Any] = {key: back(getattr(point, key)) for key in ("spend", "per_premise", "revenue", "price", "least_spend")}
+        amounts: dict[str, Any] = {key: back(getattr(point, key)) for key in ("spend", "per_premise", "revenue", "price", "least_spend", "margin")}
         target = point.target and re.sub(r"(?<=budget of )\S+", lambda found: f"{back(Decimal(found[0])):f}", point.target)
         return replace(point, target=target, **amounts)
 
@@ -185,7 +188,7 @@ class Study:
 
     def _with_budgets(self, flags: dict[str, Any]) -> dict[str, Any]:
         """In the unit of the study's files."""
-        for key in ("budget", "phases") if self._unit.power else ():
+        for key in ("budget", "phases", "yearly_revenue") if self._unit.power else ():
             if (given := flags.get(key)) is not None:
                 flags[key] = [self._unit.as_written(each) for each in (given if isinstance(given, Iterable) and not isinstance(given, str) else [given])]
         return flags

@@ -47,7 +47,7 @@ pub fn run(mut args: Args) -> anyhow::Result<Exit> {
         if args.plan_files.are_wanted() || args.plan_files.has_detail() {
             let file = session.file(&job).await?;
             atlas = match args.plan_files.are_wanted() && args.plan_files.draws_by_districts(&file)? {
-                true => Some(Map::InPieces(args.plan_files.country(file.to_vec())?)),
+                true => Some(Map::InPieces(args.plan_files.country(file.to_vec())?.into())),
                 false => {
                     let loaded = Loaded::parse_accepted(&file, crate::input::any_rounding())?;
                     args.plan_files.map(&file, &loaded, args.remote.json)?

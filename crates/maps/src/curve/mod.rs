@@ -54,6 +54,9 @@ pub struct Curve<'a> {
     /// About how many are wanted.
     points: usize,
     targets: Vec<Target>,
+    /// For its margins.
+    pub outlook: crate::plan::Outlook,
+    has_revenues: bool,
     /// Of which a coverage is a share.
     premises: u64,
     /// The numbers of the vertices that a plan may leave unserved.
@@ -151,6 +154,8 @@ impl<'a> Curve<'a> {
         let options = pricing::options(&draft).into_keys().map(|vertex| vertex as u32 + 1).collect();
         let premises = atlas.premises();
         Ok(Self {
+            outlook: Default::default(),
+            has_revenues: atlas.has_revenues(),
             file,
             places: instance.decimals_for_prizes().last().unwrap_or(instance.scale().places),
             instance,

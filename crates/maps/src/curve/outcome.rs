@@ -8,7 +8,7 @@ use super::target::Target;
 use super::trim::{self, Goal};
 use super::{Corner, Curve, Price, Trial, exact, frontier, is_infeasible, parse};
 use crate::amounts::{decimal, float};
-use crate::plan::{Detail, Plan, Skeleton};
+use crate::plan::{Detail, Market, Plan, Skeleton};
 use crate::variant::is_of_pricing;
 use crate::{Budget, ImportError};
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive};
@@ -159,7 +159,7 @@ impl Curve<'_> {
         let (status, words) = match (&totals, &least, most) {
             (_, None, None) => ("infeasible", format!("No plan meets {aim}, and that is proved.")),
             (None, ..) => ("unknown", format!("No plan was found for {aim}.")),
-            (Some(Skeleton { spend, premises, new_premises, .. }), ..) => {
+            (Some(Skeleton { spend, premises, market: Market { premises: new_premises, .. }, .. }), ..) => {
                 let new = if new_premises < premises {
                     format!(", {new_premises} of them new,")
                 } else {

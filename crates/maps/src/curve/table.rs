@@ -8,6 +8,7 @@ use crate::read::gis::write::Row;
 use crate::read::gis::{Attributes, Fields};
 use api::{Decimal, Status};
 use serde::Serialize;
+use serde_json::value::RawValue;
 
 const COLUMNS: &[&str] = &[
     "target",
@@ -48,6 +49,9 @@ pub struct Point {
     /// Only if an earlier plan served some of the premises.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub new_premises: Option<u64>,
+    /// The income less the spend, with no equipment. Only if there are revenues.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub margin: Option<Box<RawValue>>,
 }
 
 impl Curve<'_> {
@@ -62,13 +66,18 @@ impl Curve<'_> {
             coverage: tree.and_then(|tree| ratio(tree.premises as f64, self.premises, 1e4)),
             spend: tree.and_then(|tree| decimal(&tree.spend)),
             per_premise: tree
-                .and_then(|tree| ratio(float(&tree.spend), tree.new_premises, self.units().max(100.0))),
-            revenue: tree.and_then(|tree| decimal(&tree.revenue)),
+                .and_then(|tree| ratio(float(&tree.spend), tree.market.premises, self.units().max(100.0))),
+            revenue: tree.and_then(|tree| decimal(&tree.market.revenue)),
+            margin: tree.filter(|_| self.has_revenues || self.outlook.has_revenue()).and_then(|tree| {
+                RawValue::from_string(self.outlook.income(&tree.market).change_from(&tree.spend)).ok()
+            }),
             price: None,
             sites: tree.map(|tree| tree.sites),
             least_spend: None,
             most_premises: None,
-            new_premises: tree.filter(|tree| tree.new_premises < tree.premises).map(|tree| tree.new_premises),
+            new_premises: tree
+                .filter(|tree| tree.market.premises < tree.premises)
+                .map(|tree| tree.market.premises),
         }
     }
 

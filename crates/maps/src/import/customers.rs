@@ -67,6 +67,7 @@ pub fn mark(
     mut customers: Vec<Vec<Customer>>,
     reach: Option<f64>,
 ) -> Result<(), Crowded> {
+    mark_opened(sites, cables.iter().flatten().zip(statuses.iter().flatten()))?;
     let has_sites = Vec::from_iter(customers.iter().map(|own| !own.is_empty()));
     customers.iter_mut().for_each(|own| own.retain(|site| !site.is_exchange));
     let dark = Vec::from_iter(cables.iter().zip(statuses).map(|(own, statuses)| dark_ends(own, statuses)));
@@ -129,6 +130,30 @@ pub fn mark(
     Ok(())
 }
 
+/// An exchange is open if an earlier plan's cable starts there, and has been built.
+fn mark_opened<'a>(
+    sites: &mut [Site],
+    cables: impl Iterator<Item = (&'a (Geometry, Feature), &'a Status)>,
+) -> Result<(), Crowded> {
+    let candidates = Vec::from_iter(sites.iter_mut().filter(|site| site.opening().is_some()));
+    let start = |((geometry, cable), status): (&(Geometry, Feature), &Status)| {
+        let fields = Some(cable.attributes.fields()).filter(|own| is_of_plan(own) && !is_dropped(own))?;
+        let id = fields.text(&["exchange"]).filter(|id| fields.text(&["from"]).as_ref() == Some(id))?;
+        let at = geometry.parts[0][0];
+        (!matches!(status, Status::Absent(_))).then_some(([at; 2], (at, id)))
+    };
+    let starts = Vec::from_iter(cables.take_while(|_| !candidates.is_empty()).filter_map(start));
+    let index = Index::new(starts.iter().map(|(corners, own)| (*corners, own))).for_wide_searches();
+    for site in candidates {
+        let Some(place) = site.at.map(|at| Place::new(at, &site.outline)) else { continue };
+        let is_it = |(at, id): &(Position, String)| {
+            place.metres(*at) <= if *id == site.id { NEAR_METRES } else { SAME_METRES }
+        };
+        site.is_connected = index.around(place.at, place.radius + NEAR_METRES)?.into_iter().any(is_it);
+    }
+    Ok(())
+}
+
 /// The files that have cables and no sites, each with its dark ends. They may be of several plans.
 struct Apart<'a>(Vec<(Ends, &'a HashSet<String>)>);
 
@@ -184,7 +209,9 @@ fn connect(
     let (numbers, now): (Vec<_>, Vec<_>) = sites.iter().enumerate().filter_map(identity).unzip();
     let pairs =
         Vec::from_iter(twins::find(&now, earlier)?.into_iter().map(|[site, twin]| [numbers[site], twin]));
-    pairs.iter().for_each(|&[site, twin]| sites[site].is_connected |= is_served(twin));
+    pairs.iter().for_each(|&[site, twin]| {
+        sites[site].is_connected |= is_served(twin) && sites[site].opening().is_none()
+    });
     Ok(pairs)
 }
 

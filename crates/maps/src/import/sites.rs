@@ -5,6 +5,7 @@ use super::request::Import;
 use crate::error::quote;
 use crate::hashing::{HashMap, HashSet};
 use crate::parallel::drop_aside;
+use crate::read::exchanges;
 use crate::read::gis::{Dataset, Reader, Tiles};
 use crate::read::report::{Kind, Report};
 use crate::read::sheet::columns::Form;
@@ -42,6 +43,7 @@ impl Import<'_> {
         for (files, are_exchanges) in [(&self.sites, false), (&self.exchanges, true)] {
             for file in Tiles::of(files, reader.budget)?.iter() {
                 let mut sites = Sites::read(&file, Form::SITES, &self.hints, reader)?;
+                exchanges::check_terms(&sites.table, &sites.all, are_exchanges, false)?;
                 kept.of_sites(&mut sites);
                 has_commas |= sites.table.places_have(DecimalMark::Comma);
                 let is_nameless = sites
@@ -103,6 +105,16 @@ impl Gathered {
             matched.insert(earlier);
             let earlier = &mut self.all[earlier];
             if site.is_source {
+                if site.opening_cost.is_some() {
+                    if earlier.opening_cost.is_some() && earlier.opening_cost != site.opening_cost {
+                        let fault = "is in an earlier file too, with another `opening_cost`";
+                        return Err(ImportError::in_file(
+                            file.file.name,
+                            format!("the exchange {} {fault}", quote(&site.id)),
+                        ));
+                    }
+                    (earlier.opening_cost, earlier.is_required) = (site.opening_cost, site.is_required);
+                }
                 (earlier.is_source, earlier.is_unwanted) = (true, false);
             } else if !earlier.is_source && !has_same_terms(earlier, &site) {
                 let fault =

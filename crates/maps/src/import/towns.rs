@@ -94,6 +94,7 @@ impl Import<'_> {
         reader: Reader,
     ) -> Result<(Vec<Town>, Signs), ImportError> {
         let towns = Sites::read(towns, Form::TOWNS, &self.hints, reader)?;
+        crate::read::exchanges::check_terms(&towns.table, &towns.all, false, true)?;
         towns.require_ids()?;
         let Sites { all, table, doubt_of_axes } = towns;
         refuse_nowhere(&all, &table)?;

@@ -20,6 +20,9 @@ pub fn impose(draft: &mut Draft, limit: Option<Limit>) -> Result<Vec<String>, Im
         }
         Some(limit) => routes::impose(draft, limit)?,
         None if draft.protected.is_empty() => Vec::new(),
+        None if draft.legend.iter().filter_map(Entry::site).any(|site| site.gate.is_some()) => {
+            return Err(ImportError("an `opening_cost` cannot yet be combined with `protect`".into()));
+        }
         None => protection::impose(draft)?,
     };
     draft.legend.extend(notes.iter().cloned().map(Entry::Note));

@@ -14,6 +14,7 @@ pub mod legend;
 pub mod limit;
 pub mod lineage;
 pub mod notes;
+pub mod openings;
 pub mod order;
 mod parties;
 mod partition;

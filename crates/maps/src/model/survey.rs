@@ -7,7 +7,7 @@ use super::legend::Entry;
 use super::recipe::{Recipe, edition};
 use super::spare::Spare;
 use super::straights::Straights;
-use super::{insides, parties};
+use super::{insides, openings, parties};
 use crate::error::quote;
 use crate::parallel::drop_aside;
 use crate::price::ground::Ground;
@@ -130,6 +130,8 @@ impl Survey {
         // What follows adds costs up.
         check_size(&draft)?;
         insides::complete(&mut draft, rules.reach, budget)?;
+        let gates =
+            Vec::from_iter(openings::add_gates(&mut sites, &mut draft).then(|| openings::NOTE.to_owned()));
         check_size(&draft)?;
 
         let kept = || sites.iter().zip(&vertices).filter(|(_, vertex)| vertex.is_some());
@@ -144,7 +146,7 @@ impl Survey {
             draft.positions.len(),
             draft.edges.len()
         );
-        let notes = [report.notes(), terms(rules, scale, options > 0), own_notes.clone()].concat();
+        let notes = [report.notes(), terms(rules, scale, options > 0), gates, own_notes.clone()].concat();
         let Ground { areas, barriers, tariffs, .. } = ground;
         let recipe = Recipe {
             rules,

@@ -55,6 +55,8 @@ pub struct Atlas {
     pub(super) bends: HashMap<usize, Vec<Position>>,
     /// Each [tip](crate::model::tips), with its own site.
     pub(super) tips: HashMap<u32, u32>,
+    /// Each [gate](crate::model::openings), with its exchange.
+    pub(super) gates: HashMap<u32, u32>,
     /// The vertices for which a rule gave way.
     pub(super) too_far: HashMap<u32, Fate>,
     pub(super) exposed: HashSet<u32>,

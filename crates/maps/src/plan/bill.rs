@@ -1,6 +1,7 @@
 //! The bill of materials: metres times the rate for each row of tariffs, new and existing. What is spent is kept apart from
 //! revenue. It is added up from a plan's rows, so that anyone can do the same.
 
+use super::bid::{Bid, Scope};
 use super::columns::{WAS_SERVED, fee, to_centimetres};
 use super::items::{Item, Subtotal, amount};
 use crate::amounts::{decimal, float};
@@ -21,6 +22,7 @@ pub const TOO_FAR: &str = "too_far";
 pub const LEFT_OUT: &str = "left_out";
 pub const UNPLANNED: &str = "unplanned";
 pub const CONNECTION: &str = "connection";
+pub const OPENING: &str = "opening";
 const COLUMNS: &[&str] = &[
     "class",
     "status",
@@ -43,6 +45,9 @@ pub struct Bill {
     items: BTreeMap<Heading, Item>,
     /// The fixed costs of connections.
     pub(super) fees: Part,
+    /// Of exchanges, which count as sites here.
+    pub(super) openings: Part,
+    pub(super) bid: Bid,
     /// What is spent, and on how many.
     pub(super) total: Part,
     by_exchange: IndexMap<String, Part, Hasher>,
@@ -220,6 +225,9 @@ impl Bill {
 
     fn add_site(&mut self, Customer { status, count, was_served, fee, revenue, account }: Customer) {
         self.wanted.add(count);
+        if count.sites == 0 && status == Some(DOES_NOT_PAY) {
+            return;
+        }
         self.exchanges += 1 - count.sites;
         let takings = match status {
             Some(SERVED) if was_served => {
@@ -229,7 +237,8 @@ impl Bill {
             }
             Some(SERVED) => {
                 let fee = fee.map(|cost| Item { metres: 0.0, cost });
-                fee.iter().for_each(|fee| self.fees.add(fee, count));
+                let part = if count.sites == 0 { &mut self.openings } else { &mut self.fees };
+                fee.iter().for_each(|fee| part.add(fee, Count { sites: 1, ..count }));
                 self.spend(account, &fee.unwrap_or_default(), count);
                 &mut self.won
             }
@@ -341,7 +350,10 @@ impl Bill {
             let metres = has_metres.then(|| to_centimetres(item.metres));
             fields.with("metres", metres).with("cost", decimal(&item.cost))
         };
-        let part = |class: &str, part: &Part| part.served.onto(priced(row(class), &part.spent));
+        let part = |class: &str, scope, part: &Part| {
+            let fields = part.served.onto(priced(row(class), &part.spent));
+            self.bid.onto(fields, &scope, &part.spent.cost, self.has_revenues())
+        };
         let mut rows = Vec::new();
         for (Heading { exists, class, structure, row: number, rate }, item) in &self.items {
             let fields = priced(row(class).with("status", if *exists { "existing" } else { "new" }), item);
@@ -353,7 +365,11 @@ impl Bill {
             let fields = row(CONNECTION).with("status", "new").with("cost", decimal(&self.fees.spent.cost));
             rows.push(self.fees.served.onto(fields));
         }
-        rows.push(part("total", &self.total));
+        if let count @ 1.. = self.openings.served.sites {
+            let fields = row(OPENING).with("status", "new").with("cost", decimal(&self.openings.spent.cost));
+            rows.push(fields.with("count", count));
+        }
+        rows.push(part("total", Scope::Whole, &self.total));
         if self.earlier.count.sites > 0 {
             let revenue = decimal(&self.earlier.revenue).filter(|_| self.has_revenues());
             rows.push(self.earlier.count.onto(row("served before")).with("revenue", revenue));
@@ -371,9 +387,16 @@ impl Bill {
             self.cost_at_a_price.as_ref().and_then(|cost| Amount::parse(&cost.change_from(&spent.cost)));
         rows.extend(unserved.map(|amount| row("forgone at the price").with("revenue", decimal(&amount))));
         rows.extend((self.left_out.sites > 0).then(|| self.left_out.onto(row("left out"))));
+        rows.extend(self.bid.rows());
         let exchanges = self.by_exchange.iter().filter(|_| self.by_exchange.len() > 1);
-        rows.extend(exchanges.map(|(id, own)| part(&format!("exchange {id}"), own)));
-        rows.extend(self.by_phase.iter().map(|(phase, own)| part(&format!("phase {phase}"), own)));
+        rows.extend(
+            exchanges.map(|(id, own)| part(&format!("exchange {id}"), Scope::Exchange(id.clone()), own)),
+        );
+        rows.extend(
+            self.by_phase
+                .iter()
+                .map(|(phase, own)| part(&format!("phase {phase}"), Scope::Phase(*phase), own)),
+        );
         rows
     }
 }

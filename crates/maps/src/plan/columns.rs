@@ -53,6 +53,9 @@ pub const SITE_COLUMNS: &[&str] = &[
 ];
 /// Of a site.
 pub const FEE: &str = "connection_cost";
+/// Of an exchange. It is marked if this plan pays that.
+pub const OPENING_COST: &str = "opening_cost";
+pub const OPENED: &str = "opened";
 /// Marks a site that an earlier plan served.
 pub const WAS_SERVED: &str = "was_served";
 /// Marks a site whose shortest route is over the limit.
@@ -78,18 +81,24 @@ const RESERVED: &[&str] = &[
     DARK,
     WAS_SERVED,
     FEE,
+    OPENED,
+    "private_way",
     OF_ROAD,
 ];
 
 /// A plan of 0.3 has no fees and no shares, so a column of that name is the user's own.
 pub fn fee(site: &Fields) -> Option<Amount> {
+    if site.flag(OPENED) == Some(true) && site.flag("source") == Some(true) {
+        return amount(site, OPENING_COST).or_else(|| amount(site, &OPENING_COST[..SHAPEFILE_LETTERS]));
+    }
     let is_cut = site.get(&"route_metres"[..SHAPEFILE_LETTERS]).is_some();
     amount(site, if is_cut { &FEE[..SHAPEFILE_LETTERS] } else { FEE })
         .filter(|_| site.get("cost_share").is_some())
 }
 
 pub fn with_its_sites(fields: Fields, attributes: &Fields) -> Fields {
-    with_all(fields, &apart(attributes, "site_", |name| is_among(name, SITE_COLUMNS)))
+    let own = apart(attributes, "site_", |name| is_among(name, SITE_COLUMNS) || fields.cell(name).is_some());
+    with_all(fields, &own)
 }
 
 /// A cable says which they are. Where its planner may note the works, they leave the headings for that free.

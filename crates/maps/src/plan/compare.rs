@@ -127,11 +127,17 @@ impl Comparison {
         }
         drop_aside(overlap);
         let difference = figures[1].difference_from(&figures[0]);
-        if has_sites && bills.iter().any(|bill| bill.fees.served.sites > 0) {
-            let fees = totals.entry(bill::CONNECTION.into()).or_default();
-            fees.all = bills.each_ref().map(|bill| bill.fees.spent.clone());
+        for (class, of_exchanges) in [(bill::CONNECTION, false), (bill::OPENING, true)] {
+            let all = bills.each_ref().map(|bill| if of_exchanges { &bill.openings } else { &bill.fees });
+            if !has_sites || all.iter().all(|own| own.served.sites == 0) {
+                continue;
+            }
+            let fees = totals.entry(class.into()).or_default();
+            fees.all = all.map(|own| own.spent.clone());
             for side in 0..2 {
-                let own = served[side].iter().zip(&has_twin[side]).filter(|(_, is_kept)| !**is_kept);
+                let own = served[side].iter().zip(&has_twin[side]).filter(|(site, is_kept)| {
+                    !**is_kept && (site.fields.flag("source") == Some(true)) == of_exchanges
+                });
                 let costs = own.filter_map(|(site, _)| fee(&site.fields));
                 costs.for_each(|cost| fees.own[side].add(&Item { metres: 0.0, cost }));
             }

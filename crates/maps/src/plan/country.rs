@@ -6,6 +6,7 @@ use super::detail::Detail;
 use super::district::{self, District, damaged};
 use super::division::Division;
 use super::layers::Plan;
+use super::rows::Extras;
 use super::{draw, tree};
 use crate::ImportError;
 use crate::model::legend::Entry;
@@ -67,7 +68,8 @@ impl Country {
     /// The whole, for a plan that cannot be [laid](Self::lay).
     pub fn atlas(&self) -> Result<Atlas, ImportError> {
         let instance = Instance::read(&self.file).map_err(fault)?;
-        Ok(Atlas::new(&self.file, instance.into()).in_detail(self.detail.clone()))
+        let atlas = Atlas::new(&self.file, instance.into());
+        atlas.check(&self.detail).map(|()| atlas.in_detail(self.detail.clone()))
     }
 
     /// `None` for a plan that only the whole can tell: one with no exchange, with rings or forced routes, or with nothing dug.
@@ -100,19 +102,22 @@ impl Laying<'_> {
     /// `progress` is told the share that is done.
     pub fn draw(self, answer: &Answer, progress: &(dyn Fn(f64) + Sync)) -> Result<Plan<Spool>, ImportError> {
         let spools = draw::layers(true, Vec::new(), Vec::new()).map(Spool::new);
-        let cost = self.draw_districts(&spools, progress)?;
+        let extras = Mutex::<Extras>::default();
+        let cost = self.draw_districts(&spools, &extras, progress)?;
         if answer.cost.as_ref().and_then(|own| Amount::parse(own.as_str())).as_ref() != Some(&cost) {
             return Err(ImportError(format!("its edges cost {cost}, which is not what it says")));
         }
         let Self { division: Division { laid, .. }, frame, .. } = { self };
         let tree = tree::write(laid.into_par_iter().map(|edge| edge as usize + 1).collect());
-        Ok(frame.sum_up(frame.head(answer, true, Some(tree)), spools, Vec::new(), None))
+        let extras = extras.into_inner().unwrap_or_else(PoisonError::into_inner);
+        Ok(frame.sum_up(frame.head(answer, true, Some(tree)), spools, extras, None))
     }
 
     /// Threads take the pieces along their curve, and whoever brings a district its last share draws it. So few are open at once.
     fn draw_districts(
         &self,
         [cables, sites]: &[Spool; 2],
+        extras: &Mutex<Extras>,
         progress: &(dyn Fn(f64) + Sync),
     ) -> Result<Amount, ImportError> {
         let Self { file, division, frame, tips } = self;
@@ -139,6 +144,11 @@ impl Laying<'_> {
                     drawn.rows.firsts.is_sorted().then_some(()).ok_or_else(damaged)?;
                     cables.add(&drawn.rows.firsts, &drawn.rows.cables).map_err(fault)?;
                     sites.add(&drawn.entries, &drawn.rows.sites).map_err(fault)?;
+                    extras
+                        .lock()
+                        .unwrap_or_else(PoisonError::into_inner)
+                        .equipment
+                        .extend(drawn.rows.extras.equipment);
                     progress((done.fetch_add(1, Relaxed) + 1) as f64 / order.len() as f64);
                     Ok(drawn.cost)
                 };

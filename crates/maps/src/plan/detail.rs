@@ -1,5 +1,7 @@
 //! What a reader may ask of a plan, beyond its answer. None of it changes the tree.
 
+use super::catalogue::Catalogue;
+use super::outlook::Outlook;
 use super::typed::{self, Doubt};
 use crate::ImportError;
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,8 @@ pub struct Detail {
     optical_reach: Option<String>,
     budgets: Vec<String>,
     doubt: Doubt,
+    pub equipment: Option<Catalogue>,
+    pub outlook: Outlook,
 }
 
 impl Detail {
@@ -35,6 +39,7 @@ impl Detail {
             optical_reach: optical_reach.map(|metres| metres.to_string()),
             budgets,
             doubt,
+            ..Self::default()
         })
     }
 

@@ -131,18 +131,21 @@ impl District {
         let mut is_served = vec![false; instance.graph().vertex_count()];
         ends.into_iter().flatten().for_each(|end| is_served[end as usize] = true);
         let unserved = || instance.sites().prizes.iter().filter(|prize| !is_served[prize.site as usize]);
-        let forgone = HashSet::from_iter(unserved().map(|prize| instance.number_of(prize.site)));
+        let mut forgone = HashSet::from_iter(unserved().map(|prize| instance.number_of(prize.site)));
         let found = |edge: usize| {
             let cost = instance.stated_cost(edge as u32 - 1);
             Some(Laid { edge, ends: atlas.ends(edge)?, cost, closes_a_ring: false, is_idle: false })
         };
         let found = Vec::from_iter(laid.into_iter().filter_map(found));
         let cost = found.iter().map(|own| &own.cost).chain(unserved().map(|prize| &prize.stated)).sum();
+        let mut laid = atlas.as_built(found);
+        forgone.extend(atlas.take_gates(&mut laid));
 
         let status = |vertex| status(vertex, Some(&forgone));
         let mut rows = match atlas.is_of_roads() {
             true => {
-                atlas.rows(atlas.rerouted(atlas.as_built(found), &atlas.stops(&status), &forgone), &status)
+                atlas.check(&atlas.detail)?;
+                atlas.rows(atlas.rerouted(laid, &atlas.stops(&status), &forgone), &status)
             }
             // It has no site at all.
             false => Rows::default(),
@@ -164,6 +167,7 @@ impl District {
             &Entry::TooFar(vertex, _) => Some(vertex),
             _ => entry.site()?.vertex,
         });
+        let named = named.chain(entries.iter().filter_map(|(_, entry)| entry.site()?.gate));
         let ends =
             graph.edges.iter().flat_map(|edge| edge.ends).chain(graph.sites.iter().map(|site| site.vertex));
         let mut numbers = Vec::from_iter(ends.chain(named.map(|vertex| vertex.wrapping_sub(1))));
@@ -178,7 +182,10 @@ impl District {
                 Entry::Stretch(Stretch((edge, _), ..)) | Entry::Bends(edge, _) => {
                     *edge = edges.partition_point(|&other| (other as usize) < *edge)
                 }
-                Entry::Site(site) => site.vertex = site.vertex.map(|vertex| own[&(vertex - 1)] + 1),
+                Entry::Site(site) => {
+                    [site.vertex, site.gate] =
+                        [site.vertex, site.gate].map(|vertex| Some(own[&(vertex? - 1)] + 1))
+                }
                 Entry::TooFar(vertex, _) => *vertex = own[&(*vertex - 1)] + 1,
                 _ => {}
             }

@@ -136,7 +136,7 @@ fn rows(
             return Ok(Vec::new());
         };
         let (mut fields, mut rows) = (feature.attributes.fields(), Vec::with_capacity(geometry.parts.len()));
-        if is_dropped(&fields) {
+        if is_dropped(&fields) || gis::is_equipment(&fields) {
             return Ok(rows);
         }
         if let Some(text) = fields.text(&[amount]).filter(|text| Amount::parse(text).is_none()) {

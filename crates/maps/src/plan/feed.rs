@@ -21,7 +21,7 @@ pub struct Stop<'a> {
     pub is_source: bool,
     /// By an earlier plan.
     pub was_served: bool,
-    /// The fixed cost of its connection.
+    /// The fixed cost of its connection, or of opening it.
     pub fee: Option<&'a Amount>,
 }
 

@@ -18,19 +18,22 @@ pub struct Plan<T = Layer> {
     pub notes: Vec<String>,
     pub cables: T,
     pub sites: T,
+    /// Its cabinets and splitters, if it was asked for them.
+    pub equipment: Option<Layer>,
     pub report: Layer,
     pub bill: Bill,
 }
 
 impl Plan<Spool> {
     pub fn unpacked(self) -> Plan {
-        let Self { head, is_geographic, notes, cables, sites, report, bill } = self;
+        let Self { head, is_geographic, notes, cables, sites, equipment, report, bill } = self;
         Plan {
             head,
             is_geographic,
             notes,
             cables: cables.into_layer(),
             sites: sites.into_layer(),
+            equipment,
             report,
             bill,
         }
@@ -56,10 +59,14 @@ impl<T: Table> Plan<T> {
         )
     }
 
-    /// Its cables and its sites in one collection. What has no coordinates has a null geometry.
+    fn with_equipment<'a>(&'a self, layers: &[&'a dyn Table]) -> Vec<&'a dyn Table> {
+        layers.iter().copied().chain(self.equipment.iter().map(|own| own as _)).collect()
+    }
+
+    /// Its cables, its sites and any equipment in one collection. What has no coordinates has a null geometry.
     pub fn write_geojson(&self, out: impl Write) -> io::Result<()> {
         let layers: [&dyn Table; _] = [&self.cables, &self.sites];
-        self.geojson(self.sealed(&layers), &layers, out)
+        self.geojson(self.sealed(&layers), &self.with_equipment(&layers), out)
     }
 
     /// One of its layers alone.
@@ -80,7 +87,7 @@ impl<T: Table> Plan<T> {
     pub fn write_geopackage(&self, out: impl Write + io::Seek) -> io::Result<()> {
         let layers: [&dyn Table; _] =
             [&self.cables, &self.sites, &self.report, &self.bill.layer(), &self.about()];
-        write::geopackage(&layers, self.is_geographic, out)
+        write::geopackage(&self.with_equipment(&layers), self.is_geographic, out)
     }
 }
 
@@ -92,13 +99,14 @@ impl Plan {
     /// The same layers, in one archive.
     pub fn write_shapefiles(&self, out: impl Write + io::Seek) -> io::Result<()> {
         let layers = [&self.cables, &self.sites, &self.report, &self.bill.layer(), &self.about()];
-        write::shapefiles(&layers, self.is_geographic, out)
+        write::shapefiles(&Vec::from_iter(layers.into_iter().chain(&self.equipment)), self.is_geographic, out)
     }
 
     /// Its cables and then its sites, in one table.
     pub fn write_geoparquet(&self, out: impl Write) -> io::Result<()> {
         let head = self.sealed(&[&self.cables, &self.sites]).with("notes", &self.notes);
-        write::geoparquet(&head, &[&self.cables, &self.sites], self.is_geographic, out)
+        let layers = Vec::from_iter([&self.cables, &self.sites].into_iter().chain(&self.equipment));
+        write::geoparquet(&head, &layers, self.is_geographic, out)
     }
 
     /// One row a cable. Between towns, the first three columns are those of a routes file.

@@ -66,6 +66,7 @@ impl Atlas {
             stretches_up_to: Vec::new(),
             bends: HashMap::default(),
             tips: HashMap::default(),
+            gates: HashMap::default(),
             too_far: HashMap::default(),
             exposed: HashSet::default(),
         };
@@ -143,7 +144,10 @@ impl Atlas {
         self.sites.iter().for_each(|site| *counts.entry(site.vertex).or_default() += 1);
         let mut shared = HashMap::<_, Vec<_>>::default();
         for site in &mut self.sites {
-            let Some(vertex) = site.vertex.filter(|vertex| !held.contains_key(vertex)) else { continue };
+            let Some(vertex) = site.vertex.filter(|vertex| !held.contains_key(vertex) && site.gate.is_none())
+            else {
+                continue;
+            };
             // The graph has only the sum of the terms of sites at one place.
             if counts[&site.vertex] > 1 && (roots.contains(&vertex) || revenues.contains_key(&vertex)) {
                 if self.price.is_none() && !roots.contains(&vertex) {
@@ -172,6 +176,7 @@ impl Atlas {
         let is_added = |&(edge, ends): &(usize, [u32; 2])| {
             self.stretch(edge).is_none()
                 && !self.forced.contains_key(&edge)
+                && !self.gates.contains_key(&ends[1])
                 && (self.instance.stated_cost(edge as u32 - 1) > *fees.get(&ends[0]).unwrap_or(&nothing)
                     || !is_a_sites(ends[0]))
         };
@@ -205,6 +210,7 @@ impl Atlas {
             Entry::Stretch(stretch) => self.stretches.push(stretch),
             Entry::Site(site) => {
                 self.buildings.add(&site);
+                self.gates.extend(site.gate.zip(site.vertex));
                 self.sites.push(*site);
             }
             Entry::Forgone(first, count) => self.forgone = first..first.saturating_add(count),

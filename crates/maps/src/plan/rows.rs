@@ -2,8 +2,10 @@
 
 use super::atlas::{Atlas, Laid, Town};
 use super::columns::{
-    EXPOSED, FEE, PROTECT, SECOND_ROUTE, TOO_FAR, WAS_SERVED, to_centimetres, with_all, with_its_sites,
+    EXPOSED, FEE, OPENED, OPENING_COST, PROTECT, SECOND_ROUTE, TOO_FAR, WAS_SERVED, to_centimetres, with_all,
+    with_its_sites,
 };
+use super::equipment::CABINET;
 use super::feed::{Feed, Stop};
 use super::parts::{Part, Parts};
 use super::rings::Rings;
@@ -24,6 +26,13 @@ pub struct Rows {
     /// Each cable's first edge among those that are laid.
     pub firsts: Vec<u32>,
     pub sites: Vec<Row>,
+    pub extras: Extras,
+}
+
+/// What only some plans have.
+#[derive(Default)]
+pub struct Extras {
+    pub equipment: Vec<Row>,
     pub notes: Vec<String>,
 }
 
@@ -44,7 +53,7 @@ impl Atlas {
             premises: site.premises().into(),
             is_source: site.is_source,
             was_served: site.is_connected,
-            fee: site.fee.as_ref(),
+            fee: site.fee.as_ref().or(site.gate.and(site.opening())),
         });
         let towns = self.towns.iter().enumerate().map(|(row, (&vertex, town))| Stop {
             row,
@@ -64,7 +73,7 @@ impl Atlas {
             bill::DOES_NOT_PAY if vertex.is_some_and(|own| self.too_far.contains_key(&own)) => bill::TOO_FAR,
             status => status,
         };
-        let ((mut firsts, cables), of_tree, notes) = self.in_parts(&laid, &self.stops(status));
+        let ((mut firsts, cables), of_tree, extras) = self.in_parts(&laid, &self.stops(status));
         firsts.iter_mut().for_each(|first| *first = laid[*first as usize].edge as u32);
         let connected: HashSet<u32> =
             laid.into_par_iter().filter(|_| !self.is_of_roads()).flat_map_iter(|laid| laid.ends).collect();
@@ -98,7 +107,7 @@ impl Atlas {
                 self.towns.iter().zip(of_tree).map(row).collect()
             }
         };
-        Rows { cables, firsts, sites, notes }
+        Rows { cables, firsts, sites, extras }
     }
 
     fn with_rules(&self, fields: Fields, vertex: Option<u32>) -> Fields {
@@ -123,7 +132,7 @@ impl Atlas {
     }
 
     /// The cables, what the tree says of each stop, and any notes. Phases share their budgets, so they need the whole.
-    fn in_parts(&self, laid: &[Laid], stops: &[Stop]) -> (Cables, Vec<Fields>, Vec<String>) {
+    fn in_parts(&self, laid: &[Laid], stops: &[Stop]) -> (Cables, Vec<Fields>, Extras) {
         let may_be_parted = self.is_of_roads() && self.detail.budgets().is_empty() && !self.has_rings();
         let (lines, parts) = rayon::join(
             || self.is_of_roads().then(|| Lines::of(self)),
@@ -132,19 +141,20 @@ impl Atlas {
         let Some(Parts { all, slots }) = parts else {
             let mut feed = Feed::new(self, laid, stops);
             let second_routes = if self.has_rings() { self.mark_rings(&mut feed) } else { Vec::new() };
-            let (runs, stops, notes) = self.along(&feed, lines.as_ref(), &second_routes);
-            return (runs.into_iter().map(|run| (run.first as u32, run.row)).unzip(), stops, notes);
+            let (runs, stops, extras) = self.along(&feed, lines.as_ref(), &second_routes);
+            return (runs.into_iter().map(|run| (run.first as u32, run.row)).unzip(), stops, extras);
         };
         let draw = |part: Part| {
             let laid = Vec::from_iter(part.laid.iter().map(|&place| laid[place as usize].clone()));
             let stops = Vec::from_iter(part.stops.iter().map(|&place| stops[place as usize]));
             let feed = Feed::of_part(self, &laid, &stops, Some((&slots, part.vertices)));
-            let (runs, of_stops, _) = self.along(&feed, lines.as_ref(), &[]);
+            let (runs, of_stops, extras) = self.along(&feed, lines.as_ref(), &[]);
             let mut cables = Vec::from_iter(runs.into_iter().map(|run| (part.laid[run.first], run.row)));
             cables.shrink_to_fit();
-            (cables, Vec::from_iter(part.stops.into_iter().zip(of_stops)))
+            (cables, (Vec::from_iter(part.stops.into_iter().zip(of_stops)), extras.equipment))
         };
-        let (cables, described): (Vec<_>, Vec<_>) = all.into_par_iter().with_max_len(1).map(draw).unzip();
+        let (cables, (described, equipment)): (Vec<_>, (Vec<_>, Vec<_>)) =
+            all.into_par_iter().with_max_len(1).map(draw).unzip();
         drop(lines);
         let (cables, of_stops) = rayon::join(
             || interleaved(cables, laid.len()),
@@ -154,7 +164,7 @@ impl Atlas {
                 all
             },
         );
-        (cables, of_stops, Vec::new())
+        (cables, of_stops, Extras { equipment: equipment.into_iter().flatten().collect(), notes: Vec::new() })
     }
 
     fn along(
@@ -162,12 +172,15 @@ impl Atlas {
         feed: &Feed,
         lines: Option<&Lines>,
         second_routes: &[Option<f64>],
-    ) -> (Vec<Run>, Vec<Fields>, Vec<String>) {
+    ) -> (Vec<Run>, Vec<Fields>, Extras) {
         let (mut runs, ends) = match lines.map(|lines| runs::merge(lines, feed)) {
             Some((runs, ends)) => (runs, Some(ends)),
             None => (self.routes(feed), None),
         };
         let (mut stops, mut notes) = (vec![Fields::default(); feed.stops.len()], Vec::new());
+        let equipment = self.detail.equipment.as_ref().zip(ends.as_ref());
+        let mut equipment =
+            equipment.map(|(own, ends)| own.equip(self, feed, &mut runs, ends)).unwrap_or_default();
         let describe = |&(number, node, ref share): &(usize, usize, _)| {
             let stop = &feed.stops[number];
             let fields = Fields::roomy()
@@ -175,7 +188,9 @@ impl Atlas {
                 .with("route_metres", self.is_geographic.then(|| to_centimetres(feed.nodes[node].metres)))
                 .with(SECOND_ROUTE, second_routes.get(number).copied().flatten().map(to_centimetres))
                 .with_amount("cost_share", Some(share))
-                .with_amount(FEE, stop.fee)
+                .with_amount(FEE, stop.fee.filter(|_| !stop.is_source))
+                .with(OPENED, stop.fee.filter(|_| stop.is_source).map(|_| true))
+                .with(CABINET, equipment.of_stops.get(number))
                 .with(
                     "served_at",
                     ends.as_ref().map(|ends| ends.id(self, feed, node)).filter(|id| id != stop.id),
@@ -187,7 +202,9 @@ impl Atlas {
         }
         let budgets = self.detail.budgets();
         if !budgets.is_empty() {
-            let phases::Phases { of_runs, of_stops, overdrawn } = phases::cut(feed, &runs, &budgets);
+            let phases::Phases { of_runs, of_stops, of_nodes, overdrawn } =
+                phases::cut(feed, &runs, &equipment.costs, &budgets);
+            equipment.rows.iter_mut().for_each(|(node, row)| row.fields.set("phase", of_nodes[*node]));
             runs.iter_mut().zip(of_runs).for_each(|(run, phase)| run.row.fields.set("phase", phase));
             stops.iter_mut().zip(of_stops).for_each(|(stop, phase)| stop.set("phase", phase));
             notes.extend(overdrawn.first().map(|first| {
@@ -197,7 +214,7 @@ impl Atlas {
                 )
             }));
         }
-        (runs, stops, notes)
+        (runs, stops, Extras { equipment: equipment.rows.into_iter().map(|own| own.1).collect(), notes })
     }
 
     /// In the answer's order.
@@ -265,6 +282,7 @@ fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
         .with("status", status)
         .with_amount("revenue", site.revenue.as_ref())
         .with("source", site.is_source.then_some(true))
+        .with_amount(OPENING_COST, site.opening_cost.as_ref().filter(|_| site.is_source))
         .with("required", site.is_required.then_some(true))
         .with("premises", site.premises())
         .with(TOO_FAR, site.is_too_far.then_some(true))

@@ -6,6 +6,7 @@ use super::audit::Audit;
 use super::columns::{DARK, to_centimetres, with_all, with_its_roads};
 use super::ends::Ends;
 use super::feed::{Feed, Node};
+use super::private::{self, PRIVATE};
 use crate::amounts::float;
 use crate::earth::{self, Plane, Position};
 use crate::hashing::HashMap;
@@ -59,6 +60,7 @@ struct Kind<'a> {
     name: Option<String>,
     level: (Level, Option<&'static str>),
     is_own: Option<bool>,
+    is_private: bool,
     quote: Quote,
     /// The attributes of cable that no plan dug. A later tariff may ask rent by any of them.
     borrowed: Option<&'a str>,
@@ -114,7 +116,7 @@ pub fn merge(lines: &Lines, feed: &Feed) -> (Vec<Run>, Ends) {
     let run = |Draft { nodes, first, polyline, cost, specks }| {
         let (start, end) = (feed.nodes[nodes[0]].parent?.0, *nodes.last()?);
         let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node]));
-        let Kind { role, class, quote, .. } = along.first()?.kind;
+        let Kind { role, class, quote, is_private, .. } = along.first()?.kind;
         let laid = nodes.iter().filter_map(|&node| Some(&feed.laid[feed.nodes[node].parent?.1]));
         let quote = audit.borne_out(quote, laid);
         let status = if matches!(role, Role::Existing | Role::ExistingDrop) { "existing" } else { "new" };
@@ -131,7 +133,8 @@ pub fn merge(lines: &Lines, feed: &Feed) -> (Vec<Run>, Ends) {
             .with("to", ends.id(atlas, feed, end))
             .with("site", site.map(|stop| feed.stops[stop].id))
             .with_amount(RATE, quote.rate.and_then(|rate| Amount::parse(&rate.to_string())).as_ref())
-            .with("tariff_row", quote.row);
+            .with("tariff_row", quote.row)
+            .with(PRIVATE, is_private.then_some(true));
         let mut attributes = shared(along.iter().map(|road| &road.fields).collect());
         if attributes.text(&["class"]).as_deref() == Some(class) {
             attributes.remove("class");
@@ -181,6 +184,7 @@ fn roads<'a, 'b>(lines: &'b Lines<'a>, feed: &Feed) -> Vec<Option<&'b Road<'a>>>
             name: fields.text(&["name"]),
             level: (Level::of(&fields), structure(&fields)),
             is_own,
+            is_private: *role == Role::Road && private::is_private(&fields),
             borrowed: is_borrowed.then(|| attributes.json()),
             quote: quote.unwrap_or_default(),
         };

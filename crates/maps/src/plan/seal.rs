@@ -61,7 +61,9 @@ impl Digest {
         let line = |row: &Row| {
             let amount = if row.polyline.len() > 1 { "cost" } else { "revenue" };
             // A plan with no fees has the seal that it always had, whatever a site's own attributes are called.
-            let fee = number(&row.fields, FEE).filter(|_| columns::fee(&row.fields).is_some());
+            let fee = columns::fee(&row.fields).and_then(|_| {
+                number(&row.fields, FEE).or_else(|| number(&row.fields, columns::OPENING_COST))
+            });
             let fee = fee.map(|fee| format!(" {fee}")).unwrap_or_default();
             format!("{} {:?} {:?}{fee}", place(row), row.fields.cell("status"), number(&row.fields, amount))
                 + &figures(row)

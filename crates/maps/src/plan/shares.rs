@@ -21,7 +21,7 @@ struct Toll {
 struct Area<'a> {
     stops: Vec<(usize, usize)>,
     costs: Vec<&'a Amount>,
-    /// On forced cable that leads to no site. All bear it alike.
+    /// On opening it, and on forced cable that leads to no site. All bear it alike.
     overhead: f64,
 }
 
@@ -46,7 +46,12 @@ pub fn of(feed: &Feed, runs: &[Run]) -> Vec<(usize, usize, Amount)> {
     for (stop, node) in
         feed.stops.iter().enumerate().filter_map(|(number, stop)| Some((number, feed.node_of(stop)?)))
     {
-        areas.entry(feed.nodes[node].root).or_default().stops.push((stop, node));
+        let area = areas.entry(feed.nodes[node].root).or_default();
+        area.stops.push((stop, node));
+        if let Some(opening) = feed.stops[stop].fee.filter(|_| feed.stops[stop].is_source) {
+            area.costs.push(opening);
+            area.overhead += opening.float();
+        }
     }
     let of_area = |(root, Area { stops, costs, overhead }): (usize, Area)| {
         let root = &feed.nodes[root];
@@ -61,7 +66,8 @@ pub fn of(feed: &Feed, runs: &[Run]) -> Vec<(usize, usize, Amount)> {
         };
         let shares = apportion(stops.iter().map(share).collect(), sum(&costs));
         let whole = |((stop, node), share): ((usize, usize), Amount)| {
-            (stop, node, feed.stops[stop].fee.into_iter().chain([&share]).sum())
+            let fee = feed.stops[stop].fee.filter(|_| !feed.stops[stop].is_source);
+            (stop, node, fee.into_iter().chain([&share]).sum())
         };
         stops.into_iter().zip(shares).map(whole)
     };

@@ -1,9 +1,11 @@
 //! A plan's tree with its figures and no drawing, and the plan of a part of it.
 
 use super::atlas::Atlas;
+use super::bill::Bill;
 use super::draw::status;
 use super::feed::{Feed, Node};
 use super::layers::Plan;
+use super::outlook::Market;
 use crate::amounts::{decimal, float, sum};
 use crate::hashing::HashSet;
 use crate::price::role::Role;
@@ -16,11 +18,10 @@ pub struct Skeleton {
     /// Each comes after its parent.
     pub joints: Vec<Joint>,
     pub spend: Amount,
-    pub revenue: Amount,
+    /// Of the sites that no earlier plan served.
+    pub market: Market,
     pub sites: usize,
     pub premises: u64,
-    /// Those that no earlier plan served. The revenue is theirs alone.
-    pub new_premises: u64,
 }
 
 /// A vertex, with the edge that feeds it.
@@ -71,14 +72,18 @@ impl Atlas {
             skeleton.joints[node].premises += stop.premises;
             skeleton.joints[node].cost += stop.fee.map_or(0.0, float);
             if !stop.was_served {
-                revenue.iter().for_each(|revenue| skeleton.revenue += revenue);
-                skeleton.new_premises += stop.premises;
+                skeleton.market.add(stop.premises, revenue.as_ref());
             }
             skeleton.sites += usize::from(!stop.is_source);
             skeleton.premises += stop.premises;
         }
         let fees = stops.iter().filter(|stop| stop.vertex.is_some()).filter_map(|stop| stop.fee);
         Skeleton { spend: sum(&Vec::from_iter(laid.iter().map(|laid| &laid.cost).chain(fees))), ..skeleton }
+    }
+
+    pub(crate) fn has_revenues(&self) -> bool {
+        self.sites.iter().any(|own| own.revenue.is_some())
+            || self.towns.values().any(|own| own.revenue.is_some())
     }
 
     /// The premises of all sites that are wanted, in reach or not.
@@ -125,9 +130,11 @@ impl Plan {
     }
 
     pub(crate) fn totals(&self) -> Skeleton {
-        let (total, revenue) = (&self.bill.total, self.bill.won.revenue.clone());
+        let Bill { total, won, .. } = &self.bill;
         let (sites, premises) = (total.served.sites, total.served.premises);
-        let (spend, new_premises) = (total.spent.cost.clone(), self.bill.newly_served().premises);
-        Skeleton { joints: Vec::new(), spend, revenue, sites, premises, new_premises }
+        let new = self.bill.newly_served().premises;
+        let market =
+            Market { premises: new, revenue: won.revenue.clone(), unpriced: new - won.count.premises };
+        Skeleton { joints: Vec::new(), spend: total.spent.cost.clone(), market, sites, premises }
     }
 }

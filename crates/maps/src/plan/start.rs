@@ -46,7 +46,9 @@ impl Atlas {
         let reached: HashSet<u32> = edges.iter().flatten().copied().chain(spot).collect();
         let hung = self.edges_of_other_sites(&reached);
         let hubs = self.edges_of_hubs(&reached);
-        Ok([edges, hung, hubs].concat())
+        let gates = self.sites.iter().filter_map(|site| Some([site.vertex?, site.gate?]));
+        let gates = Vec::from_iter(gates.filter(|[own, _]| reached.contains(own)));
+        Ok([edges, hung, hubs, gates].concat())
     }
 
     /// A plan with no cable serves all its sites from one vertex, which has them within reach.

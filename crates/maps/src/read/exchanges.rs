@@ -1,7 +1,8 @@
 //! Which sites a column `source` marks as exchanges. Many layers say under that name where their data is from, so a yes
 //! marks one, and any other word is passed over.
 
-use super::sheet::columns::SOURCE;
+use super::sheet::columns::{OPENING_COST, SOURCE};
+use super::site::Site;
 use super::table::{Table, yes_or_no};
 use super::word::is_blank;
 use crate::ImportError;
@@ -48,4 +49,23 @@ pub fn are_marked(table: &Table) -> Result<bool, ImportError> {
         table.account.note("has no exchange: its `source` column holds no 1, yes or true");
     }
     Ok(has(true))
+}
+
+/// Refuses what a plan would not heed. `are_all` exchanges in a file of those, and a sheet of towns may have no opening costs.
+pub fn check_terms(table: &Table, sites: &[Site], are_all: bool, are_towns: bool) -> Result<(), ImportError> {
+    for (row, site) in table.rows.iter().zip(sites).filter(|(_, site)| !site.is_unwanted) {
+        let is_exchange = are_all || site.is_source;
+        if is_exchange && table.fields(row).text(&["capacity"]).is_some_and(|own| !is_blank(&own)) {
+            let fault = "a plan cannot yet keep to an exchange's `capacity`. Delete or rename that column";
+            return Err(table.row_fault(row, fault));
+        } else if site.opening_cost.as_ref().is_some_and(|own| own.float() > 0.0)
+            && (are_towns || !is_exchange)
+        {
+            return Err(table.cell(row, OPENING_COST).fault(match are_towns {
+                true => "an `opening_cost` needs a map of --roads",
+                false => "only an exchange has an `opening_cost`. Give it `source` 1",
+            }));
+        }
+    }
+    Ok(())
 }

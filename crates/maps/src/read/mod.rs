@@ -4,7 +4,7 @@ mod addresses;
 mod choice;
 pub mod dates;
 pub mod encoding;
-mod exchanges;
+pub mod exchanges;
 pub mod gis;
 pub mod given;
 pub mod kinds;

@@ -47,6 +47,17 @@ pub struct Site {
         deserialize_with = "read"
     )]
     pub fee: Option<Amount>,
+    /// Of an exchange, which is then opened only if that pays, unless it is required.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        serialize_with = "write",
+        deserialize_with = "read"
+    )]
+    pub opening_cost: Option<Amount>,
+    /// The vertex whose edge [bears that](crate::model::openings).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gate: Option<u32>,
     /// Whether an earlier plan served it, and so has paid that.
     #[serde(rename = "connected", default, skip_serializing_if = "Not::not")]
     pub is_connected: bool,
@@ -95,6 +106,13 @@ impl Site {
     /// An exchange is none.
     pub fn premises(&self) -> u32 {
         if self.is_source { 0 } else { self.premises.unwrap_or(1) }
+    }
+
+    /// What a plan pays if it uses this exchange.
+    pub fn opening(&self) -> Option<&Amount> {
+        self.opening_cost
+            .as_ref()
+            .filter(|own| self.is_source && !self.is_connected && **own != Amount::default())
     }
 
     /// What a plan forgoes by leaving it out, if it may.

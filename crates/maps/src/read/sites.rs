@@ -3,7 +3,8 @@
 use super::gis::{Crs, Dataset, Format, Geometry, Purpose, Reader, Shape, Stated, strip_plan};
 use super::place::Outline;
 use super::sheet::columns::{
-    Form, ID, LATITUDE, LONGITUDE, NAME, PREMISES, PROTECT, REQUIRED, REVENUE, SERVE, SOURCE, X, Y,
+    Form, ID, LATITUDE, LONGITUDE, NAME, OPENING_COST, PREMISES, PROTECT, REQUIRED, REVENUE, SERVE, SOURCE,
+    X, Y,
 };
 use super::site::Site;
 use super::standing::Standing;
@@ -41,6 +42,7 @@ struct Reading<'a> {
     is_osm: bool,
     has_sources: bool,
     revenues: Numbers,
+    opening_costs: Numbers,
     premises: Numbers,
     axes: [Numbers; 2],
 }
@@ -57,7 +59,7 @@ impl<'a> Sites<'a> {
         if table.rows.is_empty() {
             return Err(ImportError::in_file(table.file, format!("there are no {plural} in it")));
         }
-        [REVENUE, PREMISES, SERVE, REQUIRED, PROTECT]
+        [REVENUE, OPENING_COST, PREMISES, SERVE, REQUIRED, PROTECT]
             .into_iter()
             .for_each(|column| table.empty_nulls(column));
         let has_half_a_grid = !table.has(LATITUDE) && table.headings.iter().any(|own| X.contains(&&**own));
@@ -76,6 +78,7 @@ impl<'a> Sites<'a> {
             is_osm,
             has_sources,
             revenues,
+            opening_costs: table.numbers(OPENING_COST),
             premises: table.numbers(PREMISES),
             axes,
         };
@@ -174,6 +177,8 @@ impl Reading<'_> {
             is_protected: cell(PROTECT).flag()? == Some(true),
             premises: text(PREMISES).map(|_| self.premises(row)).transpose()?,
             fee: None,
+            opening_cost: text(OPENING_COST).map(|_| self.opening_cost(row)).transpose()?,
+            gate: None,
             is_too_far: false,
             is_connected: false,
             may_be_connected: false,
@@ -200,6 +205,12 @@ impl Reading<'_> {
         let text = self.revenues.read(&cell, what)?;
         let fits = text.parse().is_ok_and(|revenue: f64| revenue <= MOST_REVENUE);
         Amount::parse(&text).filter(|_| fits).ok_or_else(|| cell.expected(what))
+    }
+
+    fn opening_cost(&self, row: &Row) -> Result<Amount, ImportError> {
+        let (cell, what) = (self.table.cell(row, OPENING_COST), "a cost from 0 to a million million");
+        let cost = Amount::parse(&self.opening_costs.read(&cell, what)?);
+        cost.filter(|own| own.float() <= MOST_REVENUE).ok_or_else(|| cell.expected(what))
     }
 
     fn premises(&self, row: &Row) -> Result<u32, ImportError> {

@@ -35,7 +35,10 @@ impl Point {
 pub fn of(sites: &[Site]) -> (Vec<Point>, Vec<usize>) {
     let key = |site: usize| {
         let site = &sites[site];
-        site.at.filter(|_| site.is_source || !site.is_unwanted).map(|at| (earth::key(at), &site.outline))
+        // An exchange that may stay closed serves nobody for free.
+        site.at
+            .filter(|_| (site.is_source || !site.is_unwanted) && site.opening().is_none())
+            .map(|at| (earth::key(at), &site.outline))
     };
     let (mut point_of, mut count) = (firsts(sites.len(), key), 0);
     let point = |site: &Site| Point {

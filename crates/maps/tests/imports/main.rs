@@ -2,6 +2,7 @@
 
 mod accounts;
 mod addresses;
+mod bids;
 mod bills;
 mod bindings;
 mod blanks;
@@ -24,6 +25,7 @@ mod kept;
 mod laws;
 mod longest_route;
 mod more;
+mod openings;
 mod optima;
 mod parts;
 mod pasted;

@@ -3,7 +3,7 @@
 use crate::town::*;
 use api::Answer;
 use gridwise_maps::gis::write::Layer;
-use gridwise_maps::plan::{Country, Detail};
+use gridwise_maps::plan::{Catalogue, Country, Detail};
 use gridwise_maps::variant::Change;
 use gridwise_maps::{Atlas, Budget, Form, Rules, TooFar};
 use rand::{Rng, SeedableRng};
@@ -129,6 +129,28 @@ fn a_plan_by_districts_is_that_of_the_whole_byte_for_byte_on_any_threads() {
         let plan = Atlas::new(&file, Arc::new(parse(&file))).plan_of_its_job(&solved.answer);
         plan.write_geopackage(Cursor::new(&mut whole)).unwrap();
         assert!(drawn(&file, &solved.answer, 1 + number % 3).unwrap() == whole, "{number}");
+    }
+}
+
+#[test]
+fn districts_open_the_same_exchanges_and_place_the_same_equipment() {
+    let mut detail = Detail::default();
+    let sheet = b"kind,capacity,price\ncabinet,8,100\nsplitter,4,10\ncable,8,2\n";
+    detail.equipment = Some(Catalogue::read(&dataset(sheet), &Budget::unlimited()).unwrap());
+    for seed in 0..6 {
+        let mut town = county(seed, seed % 2 == 0);
+        let mut sites: serde_json::Value = serde_json::from_slice(&town.sites).unwrap();
+        (0..5).for_each(|own| sites["features"][own]["properties"]["opening_cost"] = json!(60 * own * own));
+        town.sites = sites.to_string().into();
+        let (file, solved) = (written(&town.request(), Form::Pieces), town.plan());
+        assert!((1.0..4.0).contains(&solved.billed("opening", "count")), "seed {seed}");
+        let (mut whole, mut parted) = (Vec::new(), Vec::new());
+        let atlas = Atlas::new(&file, Arc::new(parse(&file))).in_detail(detail.clone());
+        atlas.plan_of_its_job(&solved.answer).write_geojson(&mut whole).unwrap();
+        let country = Country::new(file, detail.clone()).unwrap();
+        let laying = country.lay(solved.answer.edges.as_ref().unwrap()).unwrap();
+        laying.draw(&solved.answer, &|_| ()).unwrap().write_geojson(&mut parted).unwrap();
+        assert!(whole == parted, "seed {seed}");
     }
 }
 

@@ -19,6 +19,8 @@ export async function readFeatures(bytes, project) {
   for (let number = 0; number < collection.count; number++) {
     if (number % FEATURES_AT_ONCE === 0) await giveWay();
     const { geometry, properties: facts } = JSON.parse(collection.feature(number));
+    // They stand in their cabinets.
+    if (facts.kind === "splitter") continue;
     isOfRoads ||= facts.kind === "site";
     count(tally, facts);
     const mark = { number, look: look(facts), phase: facts.phase };
@@ -58,7 +60,7 @@ function count(tally, { kind, source, serve, status }) {
 }
 
 const ofSite = (facts) => ({
-  id: facts.site ?? facts.town,
+  id: facts.site ?? facts.town ?? facts.cabinet,
   name: facts.name === facts.site ? null : facts.name,
   finding: facts.finding,
   isLeftOut: facts.status === "left_out",

@@ -1,7 +1,7 @@
 // Paints one tile of the map. A frame then costs the same whatever the plan's size, also with no GPU (journal/drawing-a-region.md).
 
 /** These are few, and are what one looks for. */
-const BOLD = ["added", "dropped", "exchange"];
+const BOLD = ["added", "dropped", "exchange", "cabinet"];
 /** In pixels: how far what lies in the next tile can reach into this one. */
 const MARGIN = 8;
 /** The time to draw one path grows faster than its length. */

@@ -2,7 +2,7 @@
 
 use super::answer::unforgotten;
 use super::extract::{JobPath, Parameters};
-use super::map_task::{CurveParameters, Done, Format, Inputs, Task, unavailable, write_json};
+use super::map_task::{CurveParameters, Done, Format, Inputs, Task, for_a_bid, unavailable, write_json};
 use super::map_work::{self, Job};
 use super::refusal::{Outcome, bad_input};
 use super::state::Shared;
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use maps::Budget;
 use maps::curve::{Curve, Point, Target, USUAL_POINTS};
 use maps::gis::write;
-use maps::plan::Detail;
+use maps::plan::{Assumptions, Detail};
 use protocol::JobId;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -49,6 +49,9 @@ pub async fn curve(
             "`phases`, `optical_reach` and `all_attributes` are for a plan, so give its `format`",
         ));
     }
+    if asked.equipment.is_some() && asked.format.is_none() {
+        return Err(bad_input("`equipment` is for a plan, so give its `format`"));
+    }
     let ids = asked.jobs.iter().flat_map(|all| all.split(',')).filter(|id| !id.is_empty());
     let trials = ids.map(str::parse::<JobId>).collect::<Result<BTreeSet<_>, _>>().map_err(bad_input)?;
     let (_turn, mut inputs) = (state.queues.for_an_import().await, Vec::new());
@@ -76,12 +79,21 @@ pub fn write_curve(
         return Err(ErrorKind::Refused.because("a synthetic tree has no premises"));
     };
     let targets = Target::parse(asked.coverage.as_deref(), asked.budget.as_deref()).map_err(refuse)?;
+    let assumptions = Assumptions {
+        take_up: asked.take_up.as_deref(),
+        yearly_revenue: asked.yearly_revenue,
+        years: asked.years,
+        discount: asked.discount.as_deref(),
+    };
     let detail =
         Detail::new(asked.all_attributes == Some(true), asked.optical_reach, asked.phases.as_deref())
+            .and_then(|own| for_a_bid(own, asked.equipment.as_deref(), assumptions))
             .map_err(refuse)?;
     detail.check(&instance).map_err(refuse)?;
     let points = asked.points.unwrap_or(USUAL_POINTS);
     let mut curve = Curve::new(&file, instance, &answer.name, points, targets, budget).map_err(refuse)?;
+    curve.atlas().check(&detail).map_err(refuse)?;
+    curve.outlook = detail.outlook.clone();
     while inputs.len() > 0 {
         let Job { file, answer, .. } = Job::read(&mut inputs)?;
         curve.add([curve.trial(&file, answer).map_err(refuse)?]);

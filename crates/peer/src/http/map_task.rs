@@ -2,8 +2,10 @@
 
 use super::refusal::bad_input;
 use api::ErrorKind;
+use maps::gis::Source;
 use maps::gis::write::{self, Spool, Table};
-use maps::plan::{Detail, Plan};
+use maps::plan::{Assumptions, Catalogue, Detail, Outlook, Plan};
+use maps::{Budget, ImportError};
 use serde::{Deserialize, Serialize};
 use std::io::Write;
 use utoipa::{IntoParams, ToSchema};
@@ -65,6 +67,26 @@ pub struct CurveParameters {
     pub phases: Option<String>,
     pub optical_reach: Option<f64>,
     pub all_attributes: Option<bool>,
+    /// The text of a sheet, as for `--equipment`.
+    pub equipment: Option<String>,
+    /// These four are those of the business case, as for `--take-up` and the rest.
+    pub take_up: Option<String>,
+    pub yearly_revenue: Option<f64>,
+    pub years: Option<f64>,
+    pub discount: Option<String>,
+}
+
+/// With the text of any sheet of equipment, and a business case.
+pub fn for_a_bid(
+    mut detail: Detail,
+    equipment: Option<&str>,
+    assumptions: Assumptions,
+) -> Result<Detail, ImportError> {
+    let read = |text: &str| {
+        Catalogue::read(&Source { name: "equipment", bytes: text.as_bytes() }.into(), &Budget::unlimited())
+    };
+    (detail.equipment, detail.outlook) = (equipment.map(read).transpose()?, Outlook::new(assumptions)?);
+    Ok(detail)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

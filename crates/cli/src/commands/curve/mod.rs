@@ -1,9 +1,10 @@
 mod solvers;
 
+use crate::bill::show_bill;
 use crate::exit::Exit;
 use crate::formats;
 use crate::input::{self, Input, Threads};
-use crate::plan_files::{PlanFiles, show_bill};
+use crate::plan_files::PlanFiles;
 use crate::remote::{self, Remote};
 use crate::solving::Verifying;
 use crate::stop::Stop;
@@ -102,7 +103,7 @@ pub fn run(args: Args) -> Result<Exit> {
     );
     let files = |target: &Target| args.plan_files.labelled((targets.len() > 1).then(|| target.label()));
     let files = targets.iter().map(files).collect::<Result<Vec<_>>>()?;
-    if args.json || targets.len() != 1 {
+    if (args.json || targets.len() != 1) && args.plan_files.is_for_a_plan() {
         args.plan_files.warn_of_idle_detail();
     }
     output::ensure_usable(
@@ -117,6 +118,8 @@ pub fn run(args: Args) -> Result<Exit> {
     let detail = args.plan_files.detail()?;
     detail.check(instance)?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;
+    curve.atlas().check(&detail)?;
+    curve.outlook = detail.outlook.clone();
     files.iter().filter(|files| files.are_wanted()).try_for_each(|files| files.prepare(curve.atlas()))?;
     let why = with_losses("the memory ran out");
     let (is_whole, (points, outcomes, written)) = Exit::BadInput.unless_it_fits(Vec::new(), why, || {
@@ -241,10 +244,25 @@ impl Args {
             return Ok(points.iter().try_for_each(show::json)?);
         }
         if let [Outcome { plan: Some(plan), .. }] = outcomes {
-            show_bill(&plan.bill)?;
+            show_bill(&plan.bill, self.plan_files.shows_case())?;
             show::line("")?;
         }
-        show::layer::<8>(&Point::table(points), 2)?;
+        if points.iter().any(|point| point.margin.is_some()) {
+            let columns = &[
+                "target",
+                "status",
+                "premises",
+                "coverage",
+                "spend",
+                "per_premise",
+                "revenue",
+                "margin",
+                "price",
+            ];
+            show::layer::<9>(&write::Layer { columns, ..Point::table(points) }, 2)?;
+        } else {
+            show::layer::<8>(&Point::table(points), 2)?;
+        }
         Ok(outcomes.iter().try_for_each(|outcome| show::line(&outcome.words))?)
     }
 }

@@ -86,7 +86,7 @@ impl Figures {
             },
             status,
             lacks_sites,
-            sites_count: bill.has_revenues() || bill.fees.served.sites > 0,
+            sites_count: bill.has_revenues() || bill.fees.served.sites + bill.openings.served.sites > 0,
             lacks_cables: false,
         }
     }

@@ -25,6 +25,15 @@ const OF_CABLES: &[&str] = &[
     RATE,
     "tariff_row",
     "phase",
+    "private_way",
+    "private_wa",
+    "fibres",
+    "cable_size",
+    "cable_cost",
+    "feeder_fibres",
+    "feeder_fib",
+    "feeder_cost",
+    "feeder_cos",
     OF_ROAD,
 ];
 
@@ -50,6 +59,12 @@ pub fn is_of_plan(fields: &Fields) -> bool {
         _ => &[],
     };
     fields.text(marks).is_some()
+}
+
+/// A plan's cabinet or splitter is a point, and no site.
+pub fn is_equipment(fields: &Fields) -> bool {
+    matches!(fields.cell("kind").as_deref(), Some("cabinet" | "splitter"))
+        && ["cabinet", "model", "at"].iter().all(|name| fields.cell(name).is_some())
 }
 
 /// A map of changes has the later plan, and these features of the earlier one.
@@ -83,6 +98,7 @@ pub fn strip_plan(fields: &mut Fields) {
                 "served_at",
                 "was_served",
                 "connection_cost",
+                "opened",
                 "phase",
             ],
             _ => &[],

@@ -2,7 +2,7 @@
 
 use super::attributes::{Attributes, is_same_word};
 use super::geometry::Shape;
-use super::of_plan::is_of_plan;
+use super::of_plan::{is_equipment, is_of_plan};
 
 /// What a layer is read for, which picks it from a file of several.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -30,10 +30,11 @@ impl Purpose {
     pub fn passes_over(self, attributes: &Attributes) -> bool {
         let fields = attributes.fields();
         let kind = fields.text(&["kind"]).filter(|_| is_of_plan(&fields));
-        matches!(
-            (self, kind.as_deref()),
-            (Self::Sites, Some("cable")) | (Self::Roads | Self::Cables, Some("site" | "town"))
-        )
+        is_equipment(&fields)
+            || matches!(
+                (self, kind.as_deref()),
+                (Self::Sites, Some("cable")) | (Self::Roads | Self::Cables, Some("site" | "town"))
+            )
     }
 
     pub fn noun(self) -> &'static str {

@@ -240,6 +240,11 @@ fn strays(features: &mut Vec<Feature>, purpose: Purpose, unit: &str) -> BTreeMap
         true => Left::Among("lines".into()),
         false => Left::Fault(format!("{unit} {}: {fault}", own.number)),
     };
+    if purpose == Purpose::Sites {
+        features.retain(|own| {
+            !(own.attributes.json().contains("\"cabinet\"") && purpose.passes_over(&own.attributes))
+        });
+    }
     let others = features.extract_if(.., |own| own.shape().is_some_and(|shape| !purpose.takes(shape)));
     let strays = others.filter(|own| !(purpose.passes_over(&own.attributes) || (has_twins && is_twin(own))));
     strays.map(|own| (own.number, left(&own))).collect()

@@ -20,6 +20,7 @@ pub const REQUIRED: Column = &["required"];
 pub const PROTECT: Column = &["protect"];
 pub const PREMISES: Column = &["premises", "unit_count"];
 pub const SOURCE: Column = &["source"];
+pub const OPENING_COST: Column = &["opening_cost", "opening_co"];
 
 pub const FROM: Column = &["from"];
 pub const TO: Column = &["to"];
@@ -80,13 +81,39 @@ pub struct Form {
 impl Form {
     pub const SITES: Self = Self {
         name: "sites",
-        columns: &[ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, PROTECT, SOURCE],
+        columns: &[
+            ID,
+            NAME,
+            LATITUDE,
+            LONGITUDE,
+            X,
+            Y,
+            SERVE,
+            REVENUE,
+            PREMISES,
+            REQUIRED,
+            PROTECT,
+            SOURCE,
+            OPENING_COST,
+        ],
         keys: &[&[LATITUDE, LONGITUDE], &[X, Y], &[SHAPE]],
     };
     pub const TOWNS: Self = Self {
         name: "towns",
         columns: &[
-            TOWN_ID, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, PROTECT, SOURCE,
+            TOWN_ID,
+            NAME,
+            LATITUDE,
+            LONGITUDE,
+            X,
+            Y,
+            SERVE,
+            REVENUE,
+            PREMISES,
+            REQUIRED,
+            PROTECT,
+            SOURCE,
+            OPENING_COST,
         ],
         ..Self::SITES
     };

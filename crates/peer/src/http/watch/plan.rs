@@ -3,7 +3,9 @@
 use super::readings;
 use crate::http::caller;
 use crate::http::extract::{JobPath, Parameters, json};
-use crate::http::map_task::{Done, Format, GEOJSON, Inputs, Task, from_json, unavailable, write_json};
+use crate::http::map_task::{
+    Done, Format, GEOJSON, Inputs, Task, for_a_bid, from_json, unavailable, write_json,
+};
 use crate::http::map_work::{self, Job};
 use crate::http::refusal::{Outcome, bad_input};
 use crate::http::state::{Shared, State};
@@ -16,7 +18,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use maps::Budget;
 use maps::gis::{Fields, Source, write};
-use maps::plan::{Comparison, Country, Detail, Drawing, Figures};
+use maps::plan::{Assumptions, Comparison, Country, Detail, Drawing, Figures};
 use protocol::JobId;
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
@@ -38,6 +40,13 @@ pub struct PlanParameters {
     /// In metres.
     optical_reach: Option<f64>,
     all_attributes: Option<bool>,
+    /// The text of a sheet, as for `--equipment`.
+    equipment: Option<String>,
+    /// These four are those of the business case, as for `--take-up` and the rest.
+    take_up: Option<String>,
+    yearly_revenue: Option<f64>,
+    years: Option<f64>,
+    discount: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -59,10 +68,21 @@ pub struct CompareParameters {
 pub async fn plan(
     state: Shared,
     JobPath(job): JobPath,
-    Parameters(PlanParameters { format, phases, optical_reach, all_attributes }): Parameters<PlanParameters>,
+    Parameters(asked): Parameters<PlanParameters>,
 ) -> Outcome<impl IntoResponse> {
+    let (format, assumptions) = (
+        asked.format,
+        Assumptions {
+            take_up: asked.take_up.as_deref(),
+            yearly_revenue: asked.yearly_revenue,
+            years: asked.years,
+            discount: asked.discount.as_deref(),
+        },
+    );
     let detail =
-        Detail::new(all_attributes == Some(true), optical_reach, phases.as_deref()).map_err(bad_input)?;
+        Detail::new(asked.all_attributes == Some(true), asked.optical_reach, asked.phases.as_deref())
+            .and_then(|own| for_a_bid(own, asked.equipment.as_deref(), assumptions))
+            .map_err(bad_input)?;
     let turn = turn(&state).await;
     Ok(([(CONTENT_TYPE, format.content_type())], in_detail(&state, &turn, (job, format, detail)).await?))
 }
@@ -201,6 +221,7 @@ pub fn write_plan(
     } else {
         let atlas = loaded.atlas(&file).map_err(|failure| ErrorKind::Refused.because(failure))?;
         drop((file, loaded));
+        atlas.check(&detail).map_err(|error| bad_input(error).0)?;
         atlas.in_detail(detail)
     };
     if format == Format::Roads {

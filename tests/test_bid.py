@@ -1,0 +1,83 @@
+"""Candidate exchanges, equipment and a business case: through Python, HTTP and the page."""
+
+import json
+import urllib.error
+from urllib.parse import urlencode
+
+import gridwise
+import pytest
+from conftest import eventually
+from playwright.sync_api import expect
+from test_page import HOSTILE, download, expect_drawn, upload
+from test_page_roads import FILES
+
+SITES = "id,lat,lon,source,opening_cost,premises\nx,48,9,1,5000,\ny,48,9.02,1,900000,\nflats,48,9.01,,,5\n"
+SHEET = f'kind,name,capacity,price\ncabinet,"{HOSTILE.replace(chr(34), "")}",8,100\nsplitter,Größe 4,4,10\ncable,,8,2\nfeeder,,,0\nfeeder fibre,,,0\n'
+CASE = {"take_up": "40%", "yearly_revenue": 500, "years": 10}
+CABINET = (112, 72, 232)
+
+
+def assert_is_the_bid(bill):
+    rows = {row["class"]: row for row in bill}
+    total = rows["total"]
+    assert (rows["opening"]["cost"], rows["equipment: Größe 4"]["count"], total["equipment"]) == (5000, 2, 120)
+    assert (total["passed"], total["connected"], total["income"]) == (5, 2, 10_000)
+    assert float(total["subsidy"]) == -float(total["margin"]) == pytest.approx(float(total["cost"]) + 120 - 10_000)
+
+
+@pytest.fixture
+def instance(tmp_path):
+    files = {**FILES, "sites": ("sites.csv", SITES.encode())}
+    for name, content in files.values():
+        (tmp_path / name).write_bytes(content)
+    return gridwise.import_map(tmp_path / "q.stp", **{flag: tmp_path / name for flag, (name, _) in files.items()})
+
+
+def test_a_study_has_the_equipment_and_the_business_case(instance, tmp_path):
+    (sheet := tmp_path / "equipment.csv").write_text(SHEET, encoding="cp1252")
+    study = gridwise.Study(instance)
+    layers = study.layers(study.plan, equipment=sheet, **CASE)
+    assert_is_the_bid(layers["bill"])
+    assert [(row["kind"], row["at"]) for row in layers["equipment"]] == [("cabinet", "flats"), ("splitter", "flats")]
+    assert {row["site"]: (row["served"], row.get("cabinet")) for row in layers["sites"]} == {
+        "x": (True, None),
+        "y": (False, None),
+        "flats": (True, "x-C1"),
+    }
+    assert (last := study.curve(**CASE)[-1]).margin == 10_000 - last.spend
+    with pytest.raises(ValueError, match="is an input"):
+        study.write(study.plan, equipment=sheet, bill=sheet)
+
+
+def test_a_client_of_the_api_gets_them_too(instance, lab):
+    job = json.loads(lab.request("/v1/jobs", instance.read_bytes()))["job"]
+    assert json.loads(lab.request(f"/v1/jobs/{job}?wait=60"))["status"] == "optimal"
+    eventually(lambda: any(own["job"] == job and (own["answer"] or {}).get("cost") for own in json.loads(lab.request("/v1/watch"))["jobs"]))
+
+    def plan(sheet):
+        return json.loads(lab.request(f"/v1/watch/{job}/plan?{urlencode({'format': 'geojson', 'equipment': sheet, **CASE})}"))
+
+    assert_is_the_bid(plan(SHEET)["bill"])
+    with pytest.raises(urllib.error.HTTPError, match="400"):
+        plan(SHEET + "duct,,1,1\n")
+
+
+def test_the_page_draws_the_cabinets_and_bills_them(page):
+    def apply(sheet):
+        page.set_input_files("[name=equipment]", {"name": "e.csv", "mimeType": "text/csv", "buffer": sheet.encode("cp1252")})
+        page.click("text=Apply")
+
+    upload(page, **FILES, sites=("q.csv", SITES.encode()))
+    expect(page.locator("#bill tr", has_text="opening")).to_contain_text("5,000")
+    page.click("#detail summary")
+    for name, value in CASE.items():
+        page.fill(f"[name={name}]", str(value))
+    apply(SHEET + "duct,,1,1\n")
+    expect(page.locator("#detail-error")).to_contain_text("row 7")
+    apply(SHEET)
+    expect(page.locator("#bill tr", has_text="Größe 4")).to_contain_text("20")
+    expect(page.locator("#bill p")).to_contain_text("subsidy to close the gap")
+    expect(page.locator("#map-key")).to_contain_text("Cabinet")
+    expect_drawn(page, CABINET, least=10)
+    assert page.locator("img[src=x]").count() == 0
+    assert "payback_years" in download(page, "bill.csv").read_text()
