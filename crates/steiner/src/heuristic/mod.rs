@@ -12,9 +12,10 @@ mod tree;
 mod voronoi;
 pub mod weighting;
 
+use crate::effort::Effort;
 use crate::graph::{Graph, Neighbour, TOO_DEAR, Vertex};
 use crate::hub::Hub;
-use crate::tuning::LOCAL_SEARCH_MOST_EDGES;
+use crate::tuning::{GAPS_WIDEST_SITE, LOCAL_SEARCH_MOST_EDGES};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use search::Cost;
@@ -28,6 +29,7 @@ enum Moves {
     /// The same, on the streets alone.
     BetweenHomes,
     Insertions,
+    Gaps,
 }
 
 const MOVES: [Moves; 3] = [Moves::Branches, Moves::KeyPaths, Moves::Insertions];
@@ -62,11 +64,22 @@ pub fn local_search(graph: &Graph, mut tree: Tree, stop: &dyn Fn() -> bool) -> T
 /// One pass of each kind of move. Among groups, those that gain most on a rough tree.
 pub fn one_round(graph: &Graph, tree: Tree, stop: &dyn Fn() -> bool) -> Tree {
     let has_groups = 2 * graph.leaves().count() > graph.terminals().len() && Hub::of(graph).is_none();
-    let moves = if has_groups { &[Moves::BetweenHomes, Moves::Branches][..] } else { &MOVES };
+    let moves = match (has_drops(graph), has_groups) {
+        (true, true) => &[Moves::BetweenHomes, Moves::Gaps][..],
+        (true, false) => &[Moves::Branches, Moves::KeyPaths, Moves::Gaps],
+        (false, true) => &[Moves::BetweenHomes, Moves::Branches],
+        (false, false) => &MOVES,
+    };
     moves
         .iter()
         .take_while(|_| !stop())
         .fold(tree, |tree, &moves| improve(graph, &tree, moves, stop).unwrap_or(tree))
+}
+
+/// Whether most terminals are sites with a few edges each.
+fn has_drops(graph: &Graph) -> bool {
+    let is_narrow = |&site: &Vertex| graph.neighbours(site).len() <= GAPS_WIDEST_SITE;
+    2 * graph.leaves().filter(is_narrow).count() > graph.terminals().len()
 }
 
 /// The same tree, unless there are sites.
@@ -83,6 +96,7 @@ fn improve(graph: &Graph, tree: &Tree, moves: Moves, stop: &dyn Fn() -> bool) ->
         },
         Moves::KeyPaths => key_moves::improve(graph, tree, stop),
         Moves::BetweenHomes => homes::improve(graph, tree, stop),
+        Moves::Gaps => gaps::improve(graph, tree, &mut Effort::new(u64::MAX, stop)),
         Moves::Insertions => insertion::improve(graph, tree),
     };
     changed.filter(|better| better.cost < tree.cost)

@@ -26,6 +26,10 @@ pub(crate) const KEY_VERTEX_MOST_PIECES: usize = 256;
 
 /// It stands in for the other moves if this share of the vertices lie within streets.
 pub(crate) const STREETS_LEAST_POINT_SHARE: f64 = 0.25;
+/// After its first tree it waits for this shortfall of the cuts. Until then each round outdates the last one's tree.
+pub(crate) const STREETS_SHORTFALL: f64 = 0.05;
+/// A site with more edges has a reach.
+pub(crate) const GAPS_WIDEST_SITE: usize = 6;
 /// It ends with the sweep that has less than this share of all its gain.
 pub(crate) const GAPS_LEAST_GAIN: f64 = 0.03;
 pub(crate) const GAPS_MOST_SWEEPS: usize = 5;
@@ -36,6 +40,11 @@ pub(crate) const GAPS_MOST_FOLLOWERS: usize = 20;
 /// In junctions. So many at each end of a loop are priced afresh, and the others as they were.
 pub(crate) const GAPS_LONGEST_LOOP: usize = 400;
 pub(crate) const GAPS_NEAREST_TRIED: usize = 4;
+/// No junction with more streets comes or goes. A site's drops from one street count together over so many points.
+pub(crate) const GAPS_MOST_WAYS: usize = 8;
+pub(crate) const GAPS_LONGEST_SPAN: usize = 32;
+/// A town takes a few hundred.
+pub(crate) const GAPS_MOST_WORK_PER_EDGE: u64 = 3000;
 /// For reading the graph and writing the tree.
 pub(crate) const GAPS_WORK_PER_EDGE: u64 = 60;
 

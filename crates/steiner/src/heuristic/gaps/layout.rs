@@ -3,6 +3,7 @@
 use super::streets::{Gap, NOWHERE, Streets, WHOLE};
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
+use crate::tuning::GAPS_MOST_WAYS;
 use std::ops::Range;
 
 #[derive(Clone, Copy)]
@@ -99,10 +100,15 @@ impl Layout {
         self.junctions[junction as usize].is_inside
     }
 
+    /// Such a junction stays as it is, since a move there would try each pair of its streets.
+    pub fn is_crowded(&self, junction: u32) -> bool {
+        self.ways_of(junction).len() > GAPS_MOST_WAYS
+    }
+
     /// Whether it is in the tree, with just so many children, and need not be.
     pub fn may_go(&self, junction: u32, children: u32) -> bool {
         let own = self.junctions[junction as usize];
-        own.is_inside && !own.is_terminal && own.children == children
+        own.is_inside && !own.is_terminal && own.children == children && !self.is_crowded(junction)
     }
 
     pub fn flip(&mut self, junction: u32) -> f64 {

@@ -11,7 +11,7 @@ use crate::effort::Effort;
 use crate::graph::Graph;
 use crate::tuning::{
     GAPS_LEAST_GAIN, GAPS_LONGEST_LOOP, GAPS_MOST_FOLLOWERS, GAPS_MOST_NEW_JUNCTIONS, GAPS_MOST_SWEEPS,
-    GAPS_NEAREST_TRIED, GAPS_WORK_PER_EDGE,
+    GAPS_MOST_WORK_PER_EDGE, GAPS_NEAREST_TRIED, GAPS_WORK_PER_EDGE,
 };
 use layout::Layout;
 use streets::{NOWHERE, WHOLE};
@@ -52,27 +52,34 @@ pub(crate) fn improve(graph: &Graph, tree: &Tree, effort: &mut Effort) -> Option
         turn: 0,
         margin: crate::hub::usual_cost(graph) as f64,
     };
-    let mut total = 0.0;
-    for _ in 0..GAPS_MOST_SWEEPS {
-        let gain = search.sweep();
-        total += gain;
-        effort.spend(std::mem::take(&mut search.layout.map.work));
-        if gain <= GAPS_LEAST_GAIN * total || effort.interrupted() {
-            break;
+    effort.within(GAPS_MOST_WORK_PER_EDGE * graph.edges().len() as u64, |effort| {
+        let mut total = 0.0;
+        for _ in 0..GAPS_MOST_SWEEPS {
+            let Some(gain) = search.sweep(effort) else { break };
+            total += gain;
+            if gain <= GAPS_LEAST_GAIN * total {
+                break;
+            }
         }
-    }
+    });
     Tree::spanning(graph, &search.layout.vertices(graph)).filter(|better| better.cost < tree.cost)
 }
 
 impl Search {
-    /// Returns its gain.
-    fn sweep(&mut self) -> f64 {
+    fn goes_on(&mut self, effort: &mut Effort) -> Option<()> {
+        effort.spend(std::mem::take(&mut self.layout.map.work)).then_some(())
+    }
+
+    /// Returns its gain, unless the effort runs out.
+    fn sweep(&mut self, effort: &mut Effort) -> Option<f64> {
         let (junctions, mut gain) = (0..self.layout.junctions.len() as u32, 0.0);
         for junction in junctions.clone() {
+            self.goes_on(effort)?;
             self.rises[junction as usize] = [false, true].map(|takes| self.rise_of_cut(junction, takes));
         }
         for junction in junctions {
             for way in self.layout.ways_of(junction) {
+                self.goes_on(effort)?;
                 let street = self.layout.ways[way];
                 if self.layout.is_inside(junction) && self.layout.map.streets[street as usize].gap != WHOLE {
                     let rise = self.layout.move_gap(street);
@@ -90,7 +97,7 @@ impl Search {
                 gain += self.layout.keep_if_cheaper(rise);
             }
         }
-        gain
+        Some(gain)
     }
 
     fn rise_of_cut(&mut self, junction: u32, takes_junction: bool) -> f64 {
@@ -130,7 +137,7 @@ impl Search {
             }
             rise += self.layout.open(street, WHOLE) + self.settle();
             return self.cut_loop(street, [tail, head], rise);
-        } else if junctions == 0 {
+        } else if junctions == 0 || self.layout.is_crowded(head) {
             return f64::INFINITY;
         }
         rise += self.layout.open(street, WHOLE) + self.layout.flip(head);

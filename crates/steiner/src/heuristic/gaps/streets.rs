@@ -4,6 +4,7 @@
 //! gap can be found in one pass along it, whatever the other streets are.
 
 use crate::graph::{EdgeId, Graph, Vertex};
+use crate::tuning::GAPS_LONGEST_SPAN;
 use std::ops::Range;
 
 pub(super) const NOWHERE: u32 = u32::MAX;
@@ -209,6 +210,7 @@ impl Streets {
     #[inline]
     pub fn flip(&mut self, place: u32) -> f64 {
         let mut rise = 0.0;
+        self.work += 4 * self.drops_at(place).len() as u64;
         for drop in self.drops_at(place) {
             let Drop { costs, site, bit, .. } = self.drops[drop];
             let served = &mut self.served[site as usize];
@@ -233,7 +235,7 @@ impl Streets {
         let (first, mut rise) = (self.streets[street as usize].first, 0.0);
         let mut toggle = |from: u32, to: u32, sign: f64, points: Range<u32>| {
             rise += sign * (from..to).map(|at| self.places[(first + at) as usize].cost).sum::<f64>();
-            self.work += 4 + 6 * points.len() as u64;
+            self.work += 4 + 2 * points.len() as u64;
             points.for_each(|at| rise += self.flip(first + at));
         };
         if old.0.max(gap.0) < old.1.min(gap.1) {
@@ -250,12 +252,13 @@ impl Streets {
     /// The best gap, with what that costs more than the whole street. No tip can grow from an end that is not `held`.
     pub fn best_gap(&mut self, street: u32, held: [bool; 2]) -> (Gap, f64) {
         let Street { first, length, .. } = self.streets[street as usize];
-        self.work += 10 + 5 * u64::from(length);
+        self.work += 10 + 2 * u64::from(length);
         self.losses.clear();
         // What it costs to leave out all up to here, and the best start so far.
         let (mut sum, mut start, mut best) = (0.0, (0, f64::INFINITY), (WHOLE, f64::INFINITY));
         for at in 0..length {
-            let (place, mut is_spanned) = (first + at, false);
+            let place = first + at;
+            self.work += 3 * self.drops_at(place).len() as u64;
             for &drop in &self.drops[self.drops_at(place)] {
                 let others = self.served[drop.site as usize] & !drop.siblings;
                 let elsewhere = self.costs[(drop.costs + others.trailing_zeros()) as usize];
@@ -276,18 +279,15 @@ impl Streets {
                     };
                     let loss = next.min(elsewhere) - self.costs[own];
                     if span.1 == place && loss > 0.0 {
-                        self.losses
-                            .iter_mut()
-                            .take((span.0 - first) as usize)
-                            .for_each(|start| *start += loss);
-                        is_spanned = true;
+                        // A gap that starts among those is spared it.
+                        sum += loss;
+                        for later in (span.0 - first..at).rev().take(GAPS_LONGEST_SPAN) {
+                            let own = &mut self.losses[later as usize];
+                            *own -= loss;
+                            start = if *own < start.1 { (later, *own) } else { start };
+                        }
                     }
                 }
-            }
-            if is_spanned {
-                start = (0..)
-                    .zip(self.losses.iter().copied())
-                    .fold((0, f64::INFINITY), |a, b| if b.1 < a.1 { b } else { a });
             }
             let own = if held[0] || at == 0 { -sum } else { f64::INFINITY };
             self.losses.push(own);
