@@ -40,9 +40,14 @@ struct Tally {
     /// Each piece's best tree, bound and open edges, by its name.
     standings: BTreeMap<u32, (Option<Arc<BestTree>>, Cost, usize)>,
     names_given: u32,
+    /// What the draft had fixed. The bound includes it, and the pieces' trees do not.
+    fixed: Cost,
     bound: Cost,
     open_edges: usize,
     offered: Option<Cost>,
+    /// The job ends once a bound is so close to a tree. Also the best tree that the job holds.
+    slack: Cost,
+    held: Cost,
     /// Since each was last added up.
     work_since_tree: u64,
     work_since_bound: u64,
@@ -59,7 +64,14 @@ impl<'a> Progress<'a> {
         let (news, listener) = channel();
         let bound = fixed.cost;
         (
-            Self { graph, history, fixed, checked, news, tally: Tally { bound, ..Tally::default() }.into() },
+            Self {
+                graph,
+                history,
+                fixed,
+                checked,
+                news,
+                tally: Tally { bound, fixed: fixed.cost, held: Cost::MAX, ..Tally::default() }.into(),
+            },
             listener,
         )
     }
@@ -95,12 +107,19 @@ impl<'a> Progress<'a> {
         (tally.work_since_tree, tally.work_since_bound) =
             (tally.work_since_tree + work, tally.work_since_bound + work);
         let (is_over, bound, pieces) = (tally.all_finished(), tally.bound, tally.standings.len() as u64);
-        if !is_over && tally.work_since_bound < pieces * WORK_PER_VISIT * UNPAID_RATIO {
+        if !is_over
+            && !tally.is_close_enough()
+            && tally.work_since_bound < pieces * WORK_PER_VISIT * UNPAID_RATIO
+        {
             return None;
         }
         tally.work_since_bound = 0;
         let passes = (self.graph.edges().len() as u64 * WORK_PER_VISIT) as f64;
-        let earned = if is_over { f64::INFINITY } else { tally.work_since_tree as f64 / passes };
+        let earned = if is_over || tally.is_close_enough() {
+            f64::INFINITY
+        } else {
+            tally.work_since_tree as f64 / passes
+        };
         let trees = tally.better_trees(earned);
         drop(tally);
         self.tell(News::Bound(self.checked.map_or(bound, |checked| checked())));
@@ -119,6 +138,16 @@ impl<'a> Progress<'a> {
     fn tell(&self, news: News) {
         // Nobody listens once presolve has failed.
         let _ = self.news.send(news);
+    }
+
+    pub fn allow(&self, slack: Cost, held: Cost) {
+        let mut tally = lock(&self.tally);
+        (tally.slack, tally.held) = (slack, held);
+    }
+
+    /// Whether the job would end at its gap, if the pieces showed their trees and bounds.
+    pub fn is_close_enough(&self) -> bool {
+        lock(&self.tally).is_close_enough()
     }
 
     /// Whether the pieces have had trees of their own.
@@ -166,6 +195,12 @@ impl Tally {
         None
     }
 
+    fn is_close_enough(&self) -> bool {
+        let costs =
+            self.standings.values().map(|(best, ..)| best.as_ref().map_or(Cost::MAX, |best| best.cost));
+        self.slack > 0 && self.held.min(capped_sum(costs.chain([self.fixed]))) <= self.bound + self.slack
+    }
+
     fn all_finished(&self) -> bool {
         self.resting.len() == self.standings.len()
     }
@@ -174,7 +209,7 @@ impl Tally {
     fn better_trees(&mut self, earned: f64) -> Option<Trees> {
         let trees: Vec<_> = self.standings.values().map(|(best, ..)| best.clone()).collect::<Option<_>>()?;
         let cost = capped_sum(trees.iter().map(|best| best.cost));
-        let gap = |cost: Cost| cost.saturating_sub(self.bound).max(1) as f64;
+        let gap = |cost: Cost| (cost + self.fixed).saturating_sub(self.bound).max(1) as f64;
         let left = self.offered.map_or(0.5, |offered| gap(cost) / gap(offered));
         let is_due = earned >= (UNPAID_RATIO as f64).powf(left);
         (is_due && self.offered.is_none_or(|offered| cost < offered)).then(|| {

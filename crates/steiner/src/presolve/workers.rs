@@ -76,6 +76,8 @@ struct Batch<'a> {
     conditions: Conditions<'a>,
     progress: Progress<'a>,
     pause: &'a AtomicBool,
+    /// The cost of the job's best tree, and the cutoff that its gap makes of that.
+    aim: &'a Mutex<[Cost; 2]>,
     work: AtomicU64,
     turns: Mutex<Turns>,
 }
@@ -113,7 +115,7 @@ impl Workers<'_> {
         let held = held.and_then(|best| bitmap::tree_of(self.graph, &best.bytes));
         self.trees.known.fetch_min(held.as_ref().map_or(Cost::MAX, |tree| tree.cost), Relaxed);
         self.trees.listen(self.graph, context);
-        let mut pieces = Vec::new();
+        let (mut pieces, aim) = (Vec::new(), &Mutex::new([Cost::MAX; 2]));
         pool.in_place_scope(|scope| {
             scope.spawn(|_| {
                 let batch = Batch {
@@ -121,6 +123,7 @@ impl Workers<'_> {
                     conditions,
                     progress,
                     pause,
+                    aim,
                     work: 0.into(),
                     turns: Mutex::default(),
                 };
@@ -155,6 +158,8 @@ impl Workers<'_> {
                     Err(RecvTimeoutError::Disconnected) => break,
                 }
                 self.trees.listen(self.graph, context);
+                let cutoff = context.cutoff();
+                *lock(aim) = [context.best().map_or(cutoff, |best| best.cost), cutoff];
                 stop.fetch_or(context.interrupted(), Relaxed);
                 reserve.grow_to(*context.threads().start());
                 pause.fetch_or((self.has_failed)() || context.wants_pause(), Relaxed);
@@ -201,7 +206,13 @@ impl<'a> Batch<'a> {
         }
         let (age, edges) = (scheduled.age, scheduled.open_edges().max(1) as u64);
         let unbooked = std::mem::take(&mut scheduled.work);
-        let (work, mut pieces) = scheduled.advance(self.conditions);
+        let [held, cutoff] = *lock(self.aim);
+        self.progress.allow(held.saturating_sub(cutoff), held);
+        let (work, mut pieces) =
+            match self.progress.is_close_enough() && scheduled.show_at_once(self.conditions) {
+                true => (PIECE_TURN_WORK, vec![scheduled]),
+                false => scheduled.advance(self.conditions),
+            };
         for scheduled in &mut pieces {
             let is_ageing = age > 0 || scheduled.piece.shows_bound();
             (scheduled.subproblem, scheduled.age) =

@@ -151,6 +151,13 @@ impl Scheduled {
         }
     }
 
+    /// Says whether that has raised its checked bound.
+    pub fn show_at_once(&mut self, conditions: Conditions) -> bool {
+        let before = self.piece.network.trail.checked_bound();
+        self.show_bound(u64::MAX, Run::new(conditions.settings, conditions.stop, &AtomicU64::new(0)));
+        self.piece.network.trail.checked_bound() > before
+    }
+
     /// The piece's snapshot, if a race has it already.
     pub fn race_graph(&self) -> Option<&Graph> {
         self.race.as_deref().map(Race::graph)
