@@ -49,7 +49,8 @@ pub(super) fn root(piece: &mut Piece, run: Run) -> bool {
 fn pass(piece: &mut Piece, may_root: bool, prunes: &mut bool, run: Run) -> Option<()> {
     let (graph, held) = piece.snapshot()?;
     let (hub, stop, notes) = (Hub::of(&graph)?, &|| run.stopped(), piece.network.trail.notes());
-    if Size::of(&graph).is_left_to_the_lp()
+    let size = Size::of(&graph);
+    if (size.is_left_to_the_lp() || size.is_town_with_drops())
         && !hub.forgoes_many(&held.edges)
         && !may_start_anywhere(&piece.network)
     {
@@ -78,7 +79,7 @@ fn pass(piece: &mut Piece, may_root: bool, prunes: &mut bool, run: Run) -> Optio
         Some(tree) => root_bounds::prune(piece, &graph, &tree, &[dual], &notes, run),
         // It takes a dual for all the places that are left.
         // With a reach that costs more than the LP would spend on what it rules out.
-        None if Size::of(&graph).plain_share() < 0.5 => None,
+        None if size.plain_share() < 0.5 => None,
         None if is_tight || share_left(&graph, &dual, tree.cost) < 0.5 => pass(piece, false, &mut true, run),
         None => None,
     };

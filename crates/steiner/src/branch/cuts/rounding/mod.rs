@@ -16,8 +16,8 @@ use crate::lp::{CutLp, Rivals};
 use crate::nested::NewSolver;
 use crate::share::Background;
 use crate::tuning::{
-    ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, PATCH_FEWEST_EDGES, ROUNDING_LONGEST_WAIT,
-    ROUNDING_WAIT_SHARE,
+    ENDGAME_PATCHED_SHARE, ENDGAME_TREE_FACTOR, ERRAND_MOST_THREADS, PATCH_FEWEST_EDGES,
+    ROUNDING_LONGEST_WAIT, ROUNDING_WAIT_SHARE,
 };
 use crate::{Settings, tasks};
 use dive::Dive;
@@ -156,7 +156,11 @@ impl Rounding {
         if let Some(relaxation) = &rivals.likeliest {
             self.support.heuristic.at_once().run(Input { relaxation, ..input }, held, effort);
         }
-        if self.needs_patches(graph, &rivals.all) {
+        self.patches.earned += work;
+        let is_earned = rivals.all.has_long_chains()
+            || self.patches.heuristic.is_earned(self.patches.earned / ENDGAME_TREE_FACTOR);
+        if self.needs_patches(graph, &rivals.all) && is_earned {
+            self.patches.earned = 0;
             self.patches.heuristic.run(input, held, effort);
         }
         if (cutoff.saturating_sub(held.cutoff()) as f64) < ENDGAME_PATCHED_SHARE * gap {

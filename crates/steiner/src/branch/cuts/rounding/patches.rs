@@ -35,6 +35,10 @@ impl Patches {
         Self { settings, pause: 0, misses: 0, passes: 0 }
     }
 
+    pub fn is_earned(&self, work: u64) -> bool {
+        work >= self.pause
+    }
+
     pub fn fill_all_threads(relaxation: &CutLp) -> bool {
         relaxation.size() > REACH_REGION_SIZE
     }
@@ -46,7 +50,7 @@ impl Heuristic for Patches {
     fn is_due(&self, Input { relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::LpSupport)
-            && earned >= self.pause
+            && self.is_earned(earned)
             && relaxation.shortfall < PATCH_SHORTFALLS[usize::from(self.passes > 0)]
             && (relaxation.has_focused() || relaxation.saddle_value + 0.5 < cutoff as f64)
     }

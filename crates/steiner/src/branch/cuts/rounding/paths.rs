@@ -8,7 +8,7 @@ use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::hub::Hub;
 use crate::lp::CutLp;
-use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, WORK_PER_VISIT};
+use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, STREETS_SHORTFALL, WORK_PER_VISIT};
 use crate::{Settings, Technique};
 use search::Cost;
 
@@ -32,7 +32,9 @@ impl Heuristic for Paths {
 
     /// A round takes so little on some graphs that it cannot afford this each time.
     fn is_due(&self, input: Input, _: Cost) -> bool {
-        input.earned >= LP_WORK_PER_ROUNDING * WORK_PER_VISIT * input.graph.edges().len() as u64
+        let is_early = input.relaxation.is_along_streets() && input.relaxation.shortfall > STREETS_SHORTFALL;
+        (self.calls == 0 || !is_early)
+            && input.earned >= LP_WORK_PER_ROUNDING * WORK_PER_VISIT * input.graph.edges().len() as u64
     }
 
     fn run(&mut self, Input { graph, relaxation, .. }: Input, held: &mut dyn Incumbent, effort: &mut Effort) {
