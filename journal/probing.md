@@ -1,5 +1,7 @@
 # Probing
 
+Probes of clauses, and bridges, have since been [removed](streets.md).
+
 ## The problem
 
 A city with drops did not reduce. Each premises is a group with about three drops, so no junction is a terminal, and the tests by degree, distance and
