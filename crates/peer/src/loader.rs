@@ -19,7 +19,11 @@ pub enum Loaded {
 
 /// Tasks are told apart by their kinds, since whoever runs one has no file.
 pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
-    let run = if task.kind() == Synthetic::TASK { Synthetic::run_task } else { rules::run_task };
+    let run = match task.kind() {
+        Synthetic::TASK => Synthetic::run_task,
+        rings::TASK => rings::run_task,
+        _ => rules::run_task,
+    };
     run(task, interrupted)
 }
 

@@ -159,6 +159,10 @@ impl search::Instance for Instance {
         }
     }
 
+    fn runner(&self) -> search::tasks::Runner {
+        crate::abroad::run_task
+    }
+
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
         Ok(Arc::new(Plan::open(self.file.clone(), self.program()?, plan)?))
     }

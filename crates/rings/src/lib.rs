@@ -3,9 +3,11 @@
 //! Start at [`Instance`]. Its presolve raises the root's bound with a cut LP, and improves the plan window by window.
 //! Branch and cut does the rest. The integer program is the checker's own (`proof::rings`), so every row is valid.
 
+mod abroad;
 mod blueprint;
 mod branch;
 mod branching;
+mod errands;
 mod findings;
 mod heuristic;
 mod instance;
@@ -19,6 +21,7 @@ mod trees;
 mod tuning;
 mod window;
 
+pub use abroad::{TASK, run_task};
 pub use instance::Instance;
 
 use linear::Stop;

@@ -25,16 +25,11 @@ pub trait Judge {
 
     /// Asked when the LP's bound seems to reach the cutoff.
     fn closes(&mut self, lp: &Lp) -> bool;
-
-    /// A bound above this closes a node.
-    fn target(&self) -> f64 {
-        self.cutoff() as f64 * (1.0 - 1e-14) - 0.999
-    }
 }
 
 /// Whether the LP's bound closes its node.
-fn is_closed(lp: &Lp, judge: &mut dyn Judge) -> bool {
-    lp.bound > judge.target() && judge.closes(lp)
+fn is_closed(program: &Program, lp: &Lp, judge: &mut dyn Judge) -> bool {
+    lp.bound > program.target(judge.cutoff()) && judge.closes(lp)
 }
 
 pub struct Bounder {
@@ -92,12 +87,12 @@ impl Bounder {
         }
         if is_whole || code.len().is_multiple_of(ROUNDING_LEVELS) {
             round_off(program, &mut exact.lp, judge, stop);
-            exact.solve(program, judge.target(), stop);
-            if is_closed(&exact.lp, judge) {
+            exact.solve(program, program.target(judge.cutoff()), stop);
+            if is_closed(program, &exact.lp, judge) {
                 return Verdict::Closed;
             }
         }
-        let decision = history.choose(program, exact, judge.target(), *trials, stop);
+        let decision = history.choose(program, exact, program.target(judge.cutoff()), *trials, stop);
         match decision.or_else(|| exact.lp.any_free()) {
             Some(decision) => Verdict::Split(decision),
             // With every column fixed, duals only add noise.
@@ -111,14 +106,14 @@ impl Bounder {
 fn step(program: &Program, lp: &mut Lp, seed: u64, judge: &mut dyn Judge, stop: Stop) -> Option<Verdict> {
     let [least, most] = NODE_ROUNDS;
     for round in 0.. {
-        if is_closed(lp, judge) {
+        if is_closed(program, lp, judge) {
             return Some(Verdict::Closed);
         } else if stop() {
             break;
         }
-        let is_hopeful = lp.cost.max(2.0 * lp.bound - lp.cost) > judge.target();
+        let is_hopeful = lp.cost.max(2.0 * lp.bound - lp.cost) > program.target(judge.cutoff());
         if round >= if is_hopeful { most } else { least } {
-            if lp.cost < judge.target() {
+            if lp.cost < program.target(judge.cutoff()) {
                 round_off(program, lp, judge, stop);
             }
             let is_nearly_whole = lp.fractional(FRACTIONAL).count() < NEARLY_WHOLE;
@@ -135,13 +130,13 @@ fn step(program: &Program, lp: &mut Lp, seed: u64, judge: &mut dyn Judge, stop: 
 fn cut(program: &Program, exact: &mut Exact, seed: u64, judge: &mut dyn Judge, stop: Stop) -> bool {
     let (mut earlier, mut plain) = (None::<f64>, 0);
     for round in 0.. {
-        let status = exact.solve(program, judge.target(), stop);
-        if is_closed(&exact.lp, judge) {
+        let status = exact.solve(program, program.target(judge.cutoff()), stop);
+        if is_closed(program, &exact.lp, judge) {
             return true;
         }
         let (bound, before) = (exact.lp.bound, earlier.replace(exact.lp.bound));
-        let has_stalled =
-            before.is_some_and(|before| bound - before < NODE_STALL.0 * (judge.target() - before));
+        let has_stalled = before
+            .is_some_and(|before| bound - before < NODE_STALL.0 * (program.target(judge.cutoff()) - before));
         let is_due = has_stalled && plain <= NODE_STALL.1 && exact.lp.fractional(WHOLE).next().is_some();
         if status != Status::Optimal || is_due || stop() {
             break;

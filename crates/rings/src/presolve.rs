@@ -1,5 +1,6 @@
 //! Runs the root on threads of its own, while the engine's thread passes its findings on.
 
+use crate::abroad::Abroad;
 use crate::findings::Shared;
 use crate::layout::Layout;
 use crate::lp::{Lp, Program, Saved};
@@ -21,6 +22,7 @@ pub struct Presolver {
     program: Arc<Program>,
     root: Root,
     shared: Shared,
+    abroad: Abroad,
     /// In all, and when the next draft is due.
     spent: Duration,
     due: Duration,
@@ -33,6 +35,7 @@ impl Presolver {
             shared: Shared::new(&program, first, seed),
             program,
             root,
+            abroad: Abroad::default(),
             spent: Duration::ZERO,
             due: DRAFTS[0],
         }
@@ -45,7 +48,7 @@ impl Presolver {
 
     /// Returns whether the root has ended.
     fn work(&mut self, threads: usize, context: &mut dyn Context) -> Result<bool, Failure> {
-        let Self { program, root, shared, .. } = self;
+        let Self { program, root, shared, abroad, .. } = self;
         let (program, shared, started) = (&**program, &*shared, Instant::now());
         let lp_threads = threads.div_ceil(2).min(MOST_LP_THREADS);
         let pool =
@@ -78,6 +81,7 @@ impl Presolver {
                         Relaxed,
                     );
                     let news = ending.recv_timeout(POLL);
+                    abroad.tend(program, shared, context);
                     exchange(program, shared, context);
                     if news != Err(RecvTimeoutError::Timeout) {
                         is_stopped.store(true, Relaxed);
@@ -90,7 +94,7 @@ impl Presolver {
     }
 }
 
-/// Returns whether the root has ended. If it `is_alone`, windows get as much work as the LP.
+/// Returns whether the root has ended. If it `is_alone`, it sees that windows get as much work as the LP.
 fn advance(
     program: &Program,
     root: &mut Root,
@@ -99,17 +103,19 @@ fn advance(
     is_due: &AtomicBool,
     stop: Stop,
 ) -> bool {
-    let mut owed = 0u64;
     while !stop() && !is_due.load(Relaxed) {
-        let best = shared.lock().best.cost;
+        let (best, window_work) = {
+            let findings = shared.lock();
+            (findings.best.cost, findings.window_work)
+        };
         let has_stalled = root.has_stalled(best);
         if shared.is_proved() || has_stalled && shared.is_exhausted() {
             return true;
-        } else if has_stalled || is_alone && owed > 0 && !shared.is_exhausted() {
-            owed = shared.improve(program, stop).map_or(0, |work| owed.saturating_sub(work));
+        } else if has_stalled || is_alone && window_work < root.owed && !shared.is_exhausted() {
+            shared.improve(program, stop);
         } else {
             let work = root.round(program, shared, stop);
-            owed = if shared.is_exhausted() { 0 } else { owed + work };
+            root.owed = if shared.is_exhausted() { window_work } else { root.owed + work };
         }
     }
     false

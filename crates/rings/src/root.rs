@@ -2,7 +2,9 @@
 
 use crate::findings::Shared;
 use crate::lp::{Exact, Program, Saved};
-use crate::tuning::{EXACT_COLUMNS, FRACTIONAL, NEARLY_WHOLE, RIPE, ROOT_BALANCE, ROOT_STALL, ROOT_STEPS};
+use crate::tuning::{
+    EXACT_COLUMNS, FRACTIONAL, NEARLY_WHOLE, RIPE, ROOT_BALANCE, ROOT_STALL, ROOT_STEPS, SEARCHED_COLUMNS,
+};
 use crate::{Stop, heuristic};
 use linear::Status;
 use search::Cost;
@@ -12,6 +14,8 @@ pub struct Root {
     /// Whether the simplex method has taken over from first-order steps.
     is_exact: bool,
     pub rounds: u32,
+    /// The work that windows are due in all.
+    pub owed: u64,
     /// The LP with the best checked bound, which is the one to save.
     pub peak: (Cost, Saved),
     /// That bound after each round of this run and this method.
@@ -21,6 +25,7 @@ pub struct Root {
     /// Whether its values have once been worth following.
     is_ripe: bool,
     next_rounding: u32,
+    stall: f64,
 }
 
 impl Root {
@@ -29,16 +34,19 @@ impl Root {
         exact.lp.clone_from(&from.lp);
         let is_exact = from.basis.is_some() || !program.has_trees() && program.column_count() < EXACT_COLUMNS;
         is_exact.then(|| exact.reload(from.basis.as_ref()));
+        let is_large = program.column_count() > SEARCHED_COLUMNS[usize::from(program.has_trees())];
         let peak = (from.lp.checked(program), from);
         Self {
             exact,
             is_exact,
             rounds,
+            owed: 0,
             peak,
             history: Vec::new(),
             is_solved: false,
             is_ripe: false,
             next_rounding: 4,
+            stall: ROOT_STALL[usize::from(is_large)],
         }
     }
 
@@ -47,11 +55,11 @@ impl Root {
         let (best, seed) = (shared.lock().best.cost, search::mix(self.rounds.into()));
         let mut added = 0;
         if self.is_exact {
-            if self.exact.solve(program, best as f64 - 0.999, stop) == Status::Optimal {
+            if self.exact.solve(program, program.target(best), stop) == Status::Optimal {
                 added = self.exact.renew_rows(program, true, seed, stop).iter().sum();
             }
             self.is_solved =
-                self.exact.solve(program, best as f64 - 0.999, stop) != Status::Unfinished && added == 0;
+                self.exact.solve(program, program.target(best), stop) != Status::Unfinished && added == 0;
         } else {
             let ([first, more, most], [warm, cooling, cold]) = (ROOT_STEPS, ROOT_BALANCE);
             added =
@@ -77,7 +85,7 @@ impl Root {
 
     fn publish(&mut self, program: &Program, shared: &Shared, stop: Stop) {
         let lp = &self.exact.lp;
-        if lp.bound > self.peak.0 as f64 - 1.0 {
+        if lp.bound > program.target(self.peak.0) {
             let bound = lp.checked(program);
             if bound >= self.peak.0 {
                 self.peak =
@@ -104,6 +112,6 @@ impl Root {
         let gap = best.saturating_sub(self.peak.0) as f64;
         self.is_solved
             || self.is_ripe
-                && earlier.is_some_and(|&earlier| (self.peak.0 - earlier) as f64 <= ROOT_STALL * gap)
+                && earlier.is_some_and(|&earlier| (self.peak.0 - earlier) as f64 <= self.stall * gap)
     }
 }

@@ -27,9 +27,7 @@ pub const HALF_DEPTH: u32 = 3;
 /// A cut is left out if this share of its rows is in deeper cuts of the same round.
 pub const HALF_OVERLAP: f64 = 0.6;
 
-/// Among first-order steps, a row with no dual and this much slack leaves at the second time.
-pub const IDLE_SLACK: f64 = 0.02;
-/// How far an unused column or row may move in a step, beside one in use.
+/// How far an unused column or row may move in a first-order step, beside one in use.
 pub const IDLE_WEIGHT: f64 = 0.3;
 /// Steps in a round at the root: at first, more in each round, and at most.
 pub const ROOT_STEPS: [u32; 3] = [100, 10, 600];
@@ -37,8 +35,11 @@ pub const ROOT_STEPS: [u32; 3] = [100, 10, 600];
 pub const ROOT_BALANCE: [f64; 3] = [1.5, 0.97, 0.1];
 /// The root's values are followed, and get zero-half cuts, once a round moves its bound by less than this share.
 pub const RIPE: f64 = 1e-3;
-/// The root ends when the last third of its rounds has closed less than this share of the gap.
-pub const ROOT_STALL: f64 = 0.03;
+/// The root ends when the last third of its rounds has closed less than this share of the gap: with few enough
+/// columns for a search to end, and with more.
+pub const ROOT_STALL: [f64; 2] = [0.25, 0.03];
+/// With no trees and with some. That is about 7,000 towns, and 2,000.
+pub const SEARCHED_COLUMNS: [usize; 2] = [100_000, 60_000];
 /// With no trees and fewer columns, the simplex method solves a root sooner than steps do.
 pub const EXACT_COLUMNS: usize = 20_000;
 /// With fewer fractional columns it ends soon even with trees.
@@ -90,6 +91,13 @@ pub const FRUITLESS: f64 = 3.0;
 /// The share of a search's work that goes to windows.
 pub const WINDOW_SHARE: f64 = 0.1;
 
+/// A window for another machine may take this much at least, so that it is worth its messages.
+pub const POSTED_WORK: f64 = 3e8;
+/// More at once would mostly find the same gains, and the planner could not cut them out fast enough.
+pub const MOST_POSTED: usize = 64;
+
+/// A dive's plan is merged with the best so often at most.
+pub const MERGES: u8 = 3;
 /// Junctions in a dive's window, at least and at most. Rings on trees span hundreds of towns.
 pub const DIVE_SIZES: [f64; 2] = [2_000.0, 16_000.0];
 /// Dives get this much work for each unit that searches get: with no trees, and with some.

@@ -33,7 +33,12 @@ pub fn bound(model: &Model, code: &[(u32, bool)], shift: u8, prices: &[(&PassedR
         }
         total += cost * i128::from(if cost < 0 { most } else { least });
     }
-    Ok((total.max(0) as u128).div_ceil(1 << shift).min(MAX_COST.into()) as Cost)
+    Ok(
+        (total.max(0) as u128)
+            .div_ceil(1 << shift)
+            .next_multiple_of(model.grain().into())
+            .min(MAX_COST.into()) as Cost,
+    )
 }
 
 /// For that bound, at that node.

@@ -23,6 +23,7 @@ pub struct Model {
     columns: Vec<Column>,
     /// For each choice.
     numbers: Vec<u32>,
+    grain: Cost,
     pub(super) fingerprint: u64,
 }
 
@@ -55,7 +56,8 @@ impl Model {
             (column.cost, column.least) =
                 (MAX_COST.min(column.cost + choice.cost), column.least.max(choice.least));
         }
-        Self { map, chains, columns, numbers, fingerprint: whole.fingerprint() }
+        let grain = columns.iter().map(|column| column.cost).fold(0, common_divisor).max(1);
+        Self { map, chains, columns, numbers, grain, fingerprint: whole.fingerprint() }
     }
 
     /// Condensed.
@@ -70,6 +72,11 @@ impl Model {
 
     pub fn columns(&self) -> &[Column] {
         &self.columns
+    }
+
+    /// Every cost is a multiple of it.
+    pub fn grain(&self) -> Cost {
+        self.grain
     }
 
     pub fn tree_arc(&self, arc: u32) -> u32 {
@@ -91,6 +98,10 @@ impl Model {
     pub fn place(&self) -> Place {
         Place::root(self.fingerprint)
     }
+}
+
+fn common_divisor(one: Cost, other: Cost) -> Cost {
+    if other == 0 { one } else { common_divisor(other, one % other) }
 }
 
 fn choices(map: &Trenches) -> Vec<Column> {

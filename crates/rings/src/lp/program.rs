@@ -5,6 +5,7 @@ use crate::layout::Layout;
 use proof::format::RingRow;
 use proof::rings::{Model, PassedRow, Trenches};
 use rustc_hash::FxHashSet;
+use search::Cost;
 use std::sync::Arc;
 
 pub struct Program {
@@ -80,6 +81,12 @@ impl Program {
     /// Whether some sites may hang on trees. Those make an LP several times larger, and far more fractional.
     pub fn has_trees(&self) -> bool {
         self.map().has_trees()
+    }
+
+    /// The checker rounds a bound above this up to the cutoff.
+    pub fn target(&self, cutoff: Cost) -> f64 {
+        let grain = self.model.grain();
+        (cutoff.div_ceil(grain) as f64 * (1.0 - 1e-14) - 0.999) * grain as f64
     }
 
     pub fn column_count(&self) -> usize {

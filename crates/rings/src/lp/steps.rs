@@ -3,16 +3,16 @@
 use super::program::Program;
 use super::sheet::Lp;
 use crate::Stop;
-use crate::tuning::{IDLE_SLACK, IDLE_WEIGHT};
+use crate::tuning::{IDLE_WEIGHT, VIOLATION};
 use linear::Lists;
 use linear::halpern::{self, Variable};
 
 impl Lp {
-    /// Drops the idle rows, and adds violated ones. Returns how many.
+    /// Drops the rows that have had no dual for two rounds, and adds violated ones. Returns how many.
     pub fn renew_rows(&mut self, program: &Program, with_halves: bool, seed: u64, stop: Stop) -> usize {
         let values = &self.values;
         self.rows.retain_mut(|row| {
-            let is_idle = row.dual == 0.0 && row.slack(values) > IDLE_SLACK;
+            let is_idle = row.dual == 0.0 && row.slack(values) > -VIOLATION;
             row.idle_rounds = if is_idle { row.idle_rounds + 1 } else { 0 };
             row.idle_rounds <= 1
         });

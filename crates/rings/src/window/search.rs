@@ -48,8 +48,8 @@ impl Judge for Layout {
         }
     }
 
-    fn closes(&mut self, lp: &Lp) -> bool {
-        lp.bound > self.target()
+    fn closes(&mut self, _: &Lp) -> bool {
+        true
     }
 }
 
@@ -61,7 +61,7 @@ impl Search {
         let Verdict::Split(decision) = verdict else { return };
         let saved = self.bounder.save();
         for (is_second, decision) in [(false, decision), (true, decision.complement())] {
-            if self.work < self.budget && !self.best.closes(&saved.lp) {
+            if self.work < self.budget && saved.lp.bound <= program.target(self.best.cutoff()) {
                 is_second.then(|| self.bounder.restore(&saved));
                 self.code.push(decision);
                 self.visit(program, stop);

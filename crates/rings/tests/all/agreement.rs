@@ -1,6 +1,6 @@
 //! The solver and the checker against brute force.
 
-use crate::maps::Map;
+use crate::maps::{Map, Place};
 use local::{Options, Outcome};
 use proof::Proved;
 use search::{Archive, Instance};
@@ -73,4 +73,15 @@ fn a_lattice_is_proved_alike_on_any_number_of_threads() {
         });
         assert_eq!(costs[0], costs[1], "seed {seed}");
     }
+}
+
+/// The free drop ends on a spur, and the optimum has the dear one to the root.
+#[test]
+fn a_protected_site_may_do_best_without_its_free_drop() {
+    let mut places = vec![Place::default(); 5];
+    (places[0].is_root, places[1].is_required) = (true, true);
+    places[4] = Place { is_required: true, is_group: true, is_protected: true, ..Place::default() };
+    let map =
+        Map { places, edges: vec![(1, 2, 27), (1, 3, 8), (2, 0, 10), (3, 0, 8), (3, 4, 0), (0, 4, 10)] };
+    assert_eq!(checked(&map, &certified(&map, 1).1), Ok(Some(26)));
 }
