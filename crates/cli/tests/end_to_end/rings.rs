@@ -112,6 +112,6 @@ fn along_roads_a_protected_site_taps_no_dead_end_that_it_can_do_without() {
     desk.run("solve map.stp --json --geojson plan.geojson").exits(0);
     let mut ring = features(&desk, "cable");
     ring.retain(|cable| cable["premises_dark"] == 0);
-    assert!((1.0..1.1).contains(&sum(&ring, "km")), "{ring:?}");
+    assert!((1e3..1.1e3).contains(&sum(&ring, "metres")), "{ring:?}");
     assert!(ring.iter().all(|cable| cable["class"] == "existing" || cable["class"] == "drop"), "{ring:?}");
 }
