@@ -3,19 +3,20 @@
 **Problem.** Ordinary GPON reaches 20 km. In Prince Edward Island's optimum a third of the premises are further along the cable, and one is at 95 km. No planner can build that.
 With a limit on routes, a set of vertices no longer determines a plan, and every reduction that trades one path for another is unsound.
 
-**Decision.** A second problem, in `crates/rules`, with solutions of edges and no reductions. The plain solver runs first and unchanged. Its optimum is a checked bound, and the answer if it keeps the rule.
-Otherwise a cut LP with *route cuts* and annealing take turns on all threads, and a branch and cut on links closes the rest. The checker gives every bound, from the file's own arcs.
+**Decision.** A second problem, in `crates/rules`, with solutions of edges and no reductions. The plain solver runs first, unless the rule surely binds. Its optimum is a checked bound, and the answer if it keeps the rule.
+Otherwise a cut LP with *route cuts* and annealing take turns on all threads, and a branch and cut on links closes the rest. The checker gives every bound, from the file's own arcs. A country is divided into [districts](districts.md).
 
-These are single runs of `gridwise solve --threads 5` on five cores of a crowded machine, with files from `import --max-route METRES --too-far serve`. The targets are for 32 cores, where nothing has been timed.
+These are single runs on a crowded machine, with files from `import --max-route METRES --too-far serve`. The first build (0f3d04a4) had five threads. The targets are for 32 cores, where nothing has been timed.
 
-| Map, exchanges, limit | Result | Memory | Target |
+| Map, exchanges, limit | The first build | Now | Target |
 |---|---|---|---|
-| Lauf, 1, 5 km | 0.019% in 2 s. Proved within 50 s, in 75 nodes. Its certificate has 41 MB, and is checked in 3 s | 0.4 GB | 0.02% in 30 s, and half of such maps proved in 120 |
-| Aachen, 1, 3 km | 0.02% in 8 s, and 0.0014% in 30 | 0.2 GB | The same |
-| PEI, 19, 20 km | A plan within 1% of the last in 9 s. 0.22% in 130 s | 0.8 GB | 15 s, and 0.1% in 120 |
-| Leipzig, 26, 10 km | A plan within 1% of the last in 16 to 26 s. **1.5% in 120 s**: the LP had not passed the plain bound | 1.5 GB | The same |
-
-With straight lengths, Lauf at 4 km was about 0.11% open after 25 s in the first build, and Lauf with three exchanges at 3 km is proved in 55 s. After 12 s, Lauf with a reach of 50 m and 4 km is 0.28% open, and with revenues and 3 km 0.78%.
+| Lauf, 1, 5 km | 0.019% in 2 s. Proved within 50 s. Its certificate has 41 MB | One thread: 0.015% in 5 s, proved in 20 | 0.02% in 30 s, and half of such maps proved in 120 |
+| Aachen, 1, 3 km | 0.02% in 8 s, and 0.0014% in 30 | One thread: 0.01% in 5 s, proved in 9 | The same |
+| Lauf, 1, 4 km | About 0.11% in 25 s, with straight lengths | One thread: 0.053% in 16 s, and no less in 45 | The same |
+| PEI, 19, 20 km | 0.22% in 130 s | One thread: a plan within 1% of the last in 17 s, and 0.1% in 49 s, in 0.3 GB | 15 s, and 0.1% in 120 |
+| Leipzig, 26, 10 km | 1.5% in 120 s | Four threads on shared cores: 0.08% after 150 s and 294 processor seconds, and 0.06% after 194 s, in 0.7 GB | The same |
+| Utrecht, 47, 10 km | Not tried | Two threads: 0.007% in 26 s, in 1 GB. The rule hardly binds, so this is the plain bound | The same |
+| PEI and Utrecht at 200 km, which the plain optimum keeps | Not timed | One thread: 4.5 s against the plain 4.1, and 21.5 against 19.4. They were 5.4 and 22.6 while each plain tree was crossed with the first plan, and walked twice | At most 10% slower |
 
 ## What a prototype had shown
 
@@ -77,16 +78,41 @@ With no LP to follow it is poor, at 5.5 on Centre. Following the settled LP it c
 | Blaming the annealing for PEI's gap | It stood at 3.5 with the LP at 2.3, and no heat, discount or length of run moved it. The gap lay where the LP was nearly whole, and still late. On East the plan was right and the LP crept from 0.84 to 1.48, because cuts were dropped and found again |
 | Stepping only where values still move | Not built. A quarter to a half of the vertices move in the middle rounds, and finding cuts is half of a node, so it could gain two times at most |
 
+## A quicker root
+
+On an invented country of 100,000 premises the first build needed nine rounds and 184 processor seconds to come within 0.29% of the plain optimum. So rounds were few, and each was far too dear.
+A step took 35 ms, and moved 2,500 bytes a premise. The ninth round's search for cuts took 84 s. Bounds below are in per cent from the plain optimum, and times are processor seconds.
+
+| Change | Before | After |
+|---|---|---|
+| Steps in single precision, sixteen rows or vertices at a time, with 16-bit columns and no factors. They hold only the *change* since the run began, so the last cent is still found | 35 ms a step | 10 ms |
+| All feeds from the start, and searches that cross a street in one stride. Feeds keep values from rising along a street, so its last link stands for it. These two were not measured apart | Round 6: -2.1, and round 9: -0.29 | Round 6: -0.19, and round 9: -0.08 |
+| One batch of flows for each thread, and not one for 512 sites | 206 million units in round 3 | 73 million |
+| Route cuts have a budget, which exchanges share equally. A city's are dear, and gain next to nothing | About 6 s in round 4 | Under 1 s, and the same bound |
+| The duals' steps fall with the round's number from the second round, and not the twelfth | Round 9: -0.068 | -0.031. PEI was a little slower, at 3.13 against 3.22 in round 12 |
+| Cuts must be broken by 0.25 at first, and not 0.1 | Leipzig, after 27 s: -1.21 | About -0.85 |
+| Annealing begins within two links of a dispute, and not 3 to 30 | Leipzig: a plan of 1.21 in 4 s | 1.12 in 1 s |
+| Four short runs, each from the last one's crossover | 0.16 in 5 s | 0.11 in 7 s. One long run at any heat stayed above 0.14 |
+| Grafts follow streets, skip drops that are in time, and mend twice as many sites each round | 6 s | 2.4 s |
+
+Weighted cuts are gone from the solver, since they alone needed factors. The checker still knows them. 0f3d04a4 has them, and the steps in double precision.
+
+| What lost | Result |
+|---|---|
+| AVX-512 for the rows too | The compiler chose gathers, and a step took as long as before it was vectorised. Only the columns have it |
+| A budget for the flows, so that few sites search far | Leipzig, round 10: -5.0, against -0.24. The long searches are the ones that count |
+| 24 nested cuts with more overlap, or at most 20 paths | No gain for the time |
+| 400 steps a round | The same bound in round 12, for half as much time again. 100 steps and more rounds did as well as 200 |
+
 ## How it was tested
 
-4,000 tiny maps agree with brute force, and each has its certificate checked. So do the certificates of 250 grids of 160 vertices. 92 maps of 25 to 90 vertices agree with a flow model in HiGHS, half of them with an earlier build. Seven needed branching.
+4,000 tiny maps agreed with brute force in the first build, and each had its certificate checked. `scripts/fuzz-routes.py` holds maps of about 80 vertices against a flow model in HiGHS, every other one in districts. 72 have agreed.
 A test lightens random cuts for as long as the checker passes them, and climbs on their prices: no bound passed the optimum. Nobody but their author has yet tried to forge the rules.
 
 ## What is left
 
-- A dense region's LP is too slow. Leipzig has not been profiled, nor Utrecht tried.
-- The root runs on one machine. Its searches for cuts and its windows are independent, and should be [tasks](tasks.md). A fleet shares only the plain solver's tasks and the search.
-- A region's gap lies in many places, so branching will not close it. Those should be closed apart, or the [areas](../docs/internals/areas.md) should carry the rule.
-- If the plain solver needs a search, its bound is taken as it stands, and the LP starts again. That is slow where the plain optimum would keep the rule.
+- A region's root runs on one machine. A fleet shares only a country's districts, and the search.
+- A region's gap lies in many places, so branching will not close it. Those should be closed apart. Lauf at 4 km shows the same.
+- With a reach the flows take ten times as long, since each site has some twenty ways in.
 - The relaxation still serves sites with a revenue that are too far, so its bound is low on such maps.
-- The first plans need the LP. A fading price on fibre, as the prototype had, might lay better trunks at once.
+- A large map's first good plan waits for five rounds of the LP. Until then it has the shortest routes, which cost 30 to 65% more.

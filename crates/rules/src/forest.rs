@@ -25,19 +25,23 @@ impl Forest {
         for &edge in edges {
             *is_laid.get_mut(edge as usize)? = true;
         }
-        let (mut forest, mut stack, mut count) = (Self::empty(network), Vec::from_iter(0..network.roots), 0);
-        while let Some(vertex) = stack.pop() {
-            for &link in network.ways_out(vertex).iter().filter(|&&link| is_laid[network.edge(link) as usize])
-            {
-                let head = network.link(link).head;
-                if !forest.has(network, head) {
-                    forest.chosen[head as usize] = link;
-                    stack.push(head);
+        let (mut forest, mut count) = (Self::empty(network), 0);
+        let mut stack = Vec::from_iter((0..network.roots).map(|root| (root, 0)));
+        while let Some((vertex, route)) = stack.pop() {
+            if route > network.point(vertex).limit {
+                return None;
+            }
+            for &id in network.ways_out(vertex).iter().filter(|&&link| is_laid[network.edge(link) as usize]) {
+                let link = network.link(id);
+                if !forest.has(network, link.head) {
+                    forest.chosen[link.head as usize] = id;
+                    stack.push((link.head, route + i64::from(link.length)));
                     count += 1;
                 }
             }
         }
-        (count == edges.len() && forest.keeps_rule(network)).then_some(forest)
+        let is_served = |vertex| forest.has(network, vertex) || !network.point(vertex).is_required;
+        (count == edges.len() && network.is_feasible && network.vertices().all(is_served)).then_some(forest)
     }
 
     /// `None` if the bytes, which may be anything, are not a solution.

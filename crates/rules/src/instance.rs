@@ -1,16 +1,17 @@
 //! A file with a longest route, as the engine sees it.
 
 use crate::blueprint::Blueprint;
-use crate::crew::Stop;
+use crate::crew::{Crew, Stop};
 use crate::forest::Forest;
 use crate::heuristic::{guide_of_edges, repaired};
 use crate::model::Model;
 use crate::network::Network;
 use crate::plan::{self, Plan};
 use crate::presolve::Presolver;
-use crate::tuning::{BYTES_PER_LINK, DISTRICT_LINKS};
-use search::{Cost, Failure, Presolved, Unrounded};
+use crate::tuning::{BYTES_PER_LINK, COUNTRY_EDGES, DISTRICT_LINKS};
+use search::{Cost, Failure, Presolved, Unrounded, WORKER_STACK_BYTES};
 use std::sync::Arc;
+use std::thread;
 use steiner::Start;
 use steiner::graph::{EdgeId, TOO_DEAR};
 
@@ -32,7 +33,14 @@ impl Instance {
     /// Of so many links at first, so that a test needs no country.
     pub fn with_districts(file: Arc<steiner::Instance>, district_links: usize) -> Result<Self, Failure> {
         let routes = file.routes().ok_or_else(|| Failure("the file has no longest route".into()))?;
-        let network = Network::new(&file, routes);
+        let is_country = file.graph().edges().len() >= COUNTRY_EDGES;
+        if is_country {
+            // The checker takes as long to read it. If there is no thread for that, its first use does.
+            let (file, thread) = (file.clone(), thread::Builder::new().stack_size(WORKER_STACK_BYTES));
+            _ = thread.spawn(move || drop(file.checkers_reading()));
+        }
+        let threads = thread::available_parallelism().ok().filter(|_| is_country).map_or(1, usize::from);
+        let network = Crew::new(threads)?.run(|| Network::new(&file, routes));
         let shortest = network.is_feasible.then(|| Forest::of_shortest_routes(&network));
         if shortest.as_ref().is_some_and(|forest| forest.cost(&network) == TOO_DEAR) {
             return Err(Failure(

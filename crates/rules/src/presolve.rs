@@ -50,12 +50,12 @@ impl Presolver {
         self.model.is_divided() || self.model.network.links.len() >= LEAST_LINKS_TO_LEAVE
     }
 
-    /// Takes what it can from the engine's best solution, and gives back the result.
+    /// Takes the engine's best solution, or gives it a better one.
     fn exchange(&mut self, context: &mut dyn Context) {
         let (network, held) = (&self.model.network, context.best());
         let cheaper = held.as_ref().filter(|held| held.cost < self.best.cost(network));
         if let Some(other) = cheaper.and_then(|held| Forest::decode(network, &held.bytes)) {
-            self.best = crossover(network, self.best.clone(), other);
+            self.best = other;
         }
         if held.is_none_or(|held| self.best.cost(network) < held.cost) {
             context.offer(self.best.solution(network));
@@ -90,8 +90,9 @@ impl Presolver {
     fn leave_relaxation(&mut self, plan: Option<Vec<u8>>, context: &mut dyn Context) -> Result<(), Failure> {
         let (tree, network) = (self.open_relaxed(plan)?, &self.model.network);
         context.raise_bound(self.relaxed.bound);
-        if let Some(kept) = tree.as_ref().and_then(|edges| Forest::of_edges(network, edges)) {
-            self.best = crossover(network, self.best.clone(), kept);
+        let kept = tree.as_ref().and_then(|edges| Forest::of_edges(network, edges));
+        if let Some(kept) = kept.filter(|kept| kept.cost(network) < self.best.cost(network)) {
+            self.best = kept;
         }
         let cost = self.best.cost(network);
         self.state = if self.model.is_divided() && cost > self.relaxed.bound {
@@ -152,7 +153,8 @@ impl Presolver {
             planner.plan = crossover(network, planner.plan.clone(), self.best.clone());
         }
         let receipt = planner.receipt;
-        if matches!(progress, Progress::Outgrown) && !is_stopped {
+        let is_settled = self.relaxed.is_solved && self.best.cost(network) <= self.relaxed.bound;
+        if (is_settled || matches!(progress, Progress::Outgrown)) && !is_stopped {
             let lp = planner.take_lp();
             self.state = State::Bounding(self.root(lp, receipt));
         }
@@ -193,18 +195,20 @@ impl Presolver {
 
 impl search::Presolver for Presolver {
     fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
-        if context.best().is_none() || matches!(self.state, State::Undecided) {
-            self.exchange(context);
-        }
         if matches!(self.state, State::Undecided) {
-            let (model, mut binds) = (&*self.model, false);
-            if self.may_leave_relaxation() {
-                Crew::new(1)?.beside(|| binds = surely_binds(&model.network), || drop(model.checker()));
-            }
+            let (model, may_leave, mut binds) = (self.model.clone(), self.may_leave_relaxation(), false);
+            let begin = || {
+                self.exchange(context);
+                may_leave.then(|| drop(model.checker()))
+            };
+            Crew::new(1)?.beside(|| binds = may_leave && surely_binds(&model.network), begin);
             match binds {
                 true => self.leave_relaxation(None, context)?,
                 false => self.state = self.relaxation(),
             }
+        }
+        if context.best().is_none() {
+            self.exchange(context);
         }
         match self.state {
             State::Undecided | State::Relaxing(_) => self.relax(threads, context),

@@ -39,8 +39,8 @@ pub const ROUTE_VIOLATION: f64 = 0.01;
 pub const NESTED_CUTS: usize = 8;
 /// They share one corridor, which is most of the work.
 pub const NESTED_ROUTE_CUTS: usize = 3;
-/// A directed cut must be broken by about so much: at first, and at the least.
-pub const TOLERANCES: (f64, f64) = (0.1, 0.005);
+/// A directed cut must be broken by about so much: in the first three rounds, soon after, and at the least.
+pub const TOLERANCES: [f64; 3] = [0.25, 0.1, 0.005];
 /// That is halved after a round that adds no more than this share of the links to the rows.
 pub const FEW_NEW_ROWS: f64 = 0.002;
 /// A row with more terms is long. It is added only if a share of its links is in few of the round's other long rows.
@@ -116,6 +116,8 @@ pub const NEARLY_PLAIN_OPTIMUM: f64 = 0.0002;
 
 // Districts
 
+/// Such a file takes seconds to read, so all of a machine's cores share that.
+pub const COUNTRY_EDGES: usize = 4_000_000;
 /// About 35,000 premises. Smaller ones lose more at their borders, and larger ones leave threads idle.
 pub const DISTRICT_LINKS: usize = 400_000;
 /// A map that has no more is solved whole.

@@ -86,7 +86,7 @@ impl Lp {
             feeds: saved.feeds,
             cuts: saved.cuts.into_iter().map(priced).collect(),
             values: saved.values.into_iter().map(f64::from).collect(),
-            tolerance: TOLERANCES.0,
+            tolerance: TOLERANCES[0],
             age: saved.age,
             reduced,
             broken,
@@ -150,6 +150,7 @@ impl Lp {
     /// A round of a root. Returns how many cuts it has added.
     pub fn round(&mut self, network: &Network, seed: u64, cutoff: f64, stop: &Stop) -> usize {
         self.age += 1;
+        self.tolerance = self.tolerance.min(TOLERANCES[1].max(3.0 * TOLERANCES[0] / f64::from(self.age)));
         let added = self.renew_cuts(network, search::mix(seed) ^ u64::from(self.age), stop);
         self.step(network, (FIRST_STEPS + 3 * self.age).min(MOST_STEPS), cutoff, stop);
         added
@@ -182,7 +183,7 @@ impl Lp {
         // Cuts in this order read columns that are near each other.
         self.cuts.par_sort_by_cached_key(|own| own.shared.cut.site);
         if (self.cuts.len() - before) as f64 <= FEW_NEW_ROWS * network.links.len() as f64 {
-            self.tolerance = (self.tolerance / 2.0).max(TOLERANCES.1);
+            self.tolerance = (self.tolerance / 2.0).max(TOLERANCES[2]);
         }
         self.cuts.len() - before
     }

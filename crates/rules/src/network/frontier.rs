@@ -17,7 +17,12 @@ impl<Key: Ord + Default> Frontier<Key> {
 
     #[inline]
     pub fn push(&mut self, network: &Network, key: Key, vertex: Vertex) {
-        if network.ways_in(vertex).len() > 2 && !network.ways_out(vertex).is_empty() {
+        self.push_as(network.ways_in(vertex).len() > 2 && !network.ways_out(vertex).is_empty(), key, vertex);
+    }
+
+    #[inline]
+    pub fn push_as(&mut self, is_corner: bool, key: Key, vertex: Vertex) {
+        if is_corner {
             self.corners.push(Reverse((key, vertex)));
         } else {
             self.along.push((key, vertex));
