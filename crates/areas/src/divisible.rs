@@ -15,17 +15,32 @@ use steiner::Technique;
 pub struct Divisible {
     whole: Arc<steiner::Instance>,
     is_forced: bool,
+    limits: Limits,
 }
 
 impl Divisible {
     /// With `GRIDWISE_TEST_AREAS` set, it is [forced](Self::forced).
     pub fn new(whole: Arc<steiner::Instance>) -> Self {
-        Self { whole, is_forced: std::env::var_os("GRIDWISE_TEST_AREAS").is_some() }
+        if std::env::var_os("GRIDWISE_TEST_AREAS").is_some() {
+            return Self::forced(whole);
+        }
+        let limits = Limits { most_share: MOST_SHARE_OF_ONE_AREA, most_sites: None, haste: 1 };
+        Self { whole, is_forced: false, limits }
     }
 
-    /// It is divided however small or lopsided it is, so that a test needs no country.
+    /// It is divided however small or lopsided it is, so that a test needs no country. A small one keeps all its borders.
     pub fn forced(whole: Arc<steiner::Instance>) -> Self {
-        Self { whole, is_forced: true }
+        let most_sites = (whole.sites().groups.len() < LEAST_SITES_TO_CLUSTER).then_some(0);
+        Self { whole, is_forced: true, limits: Limits { most_share: 1.0, most_sites, haste: 1 } }
+    }
+
+    /// A town is then treated as a country is: its areas merge up to so many sites, and they run out of time.
+    pub fn in_miniature(whole: Arc<steiner::Instance>, most_sites: usize) -> Self {
+        Self {
+            whole,
+            is_forced: true,
+            limits: Limits { most_share: 1.0, most_sites: Some(most_sites), haste: 100 },
+        }
     }
 
     pub fn is_worth_dividing(&self) -> bool {
@@ -35,11 +50,6 @@ impl Divisible {
             && (self.is_forced || sites.groups.len() >= LEAST_SITES)
             && (self.is_forced || settings.uses(Technique::Tiles) && settings.uses(Technique::Presolve))
             && costs.fold(0, Cost::saturating_add) < MOST_TOTAL_COST
-    }
-
-    fn limits(&self) -> Limits {
-        let most_share = if self.is_forced { 1.0 } else { MOST_SHARE_OF_ONE_AREA };
-        Limits { most_share, may_cluster: self.whole.sites().groups.len() >= LEAST_SITES_TO_CLUSTER }
     }
 }
 
@@ -127,7 +137,7 @@ impl Presolver for Either {
                 ThreadPoolBuilder::new().num_threads(threads.max(1)).build().map_err(Failure::of_thread)?
             }
         };
-        let (whole, limits) = (self.instance.whole.clone(), self.instance.limits());
+        let (whole, limits) = (self.instance.whole.clone(), self.instance.limits);
         let planner = match std::mem::replace(&mut self.way, Way::Undecided) {
             Way::Divided(planner) => Some(planner),
             Way::Marked(bookmark) => Some(Planner::resume(whole, *bookmark, &pool, limits)?.into()),

@@ -60,6 +60,7 @@ pub struct Pace {
     pub threads: usize,
     /// Of an area with several exchanges.
     pub most_sites: usize,
+    haste: u32,
 }
 
 pub struct Allowance {
@@ -76,9 +77,9 @@ pub fn guess(sites: usize) -> Duration {
 }
 
 impl Pace {
-    pub fn new(sites: &[usize], threads: usize, most_sites: usize) -> Self {
+    pub fn new(sites: &[usize], threads: usize, most_sites: usize, haste: u32) -> Self {
         let slice = sites.iter().copied().map(guess).sum::<Duration>() / threads as u32;
-        Self { rounds: 0, slice: slice.max(LEAST_TIME), threads, most_sites }
+        Self { rounds: 0, slice: slice.max(LEAST_TIME), threads, most_sites, haste }
     }
 
     /// A try that ends before the solver has saved its state is lost, so no slice is shorter than the last round.
@@ -113,7 +114,7 @@ impl Pace {
             let time = Duration::from_secs_f64((due / threads as f64).min(slice));
             Allowance {
                 threads,
-                time: time.max(LEAST_TIME),
+                time: time.max(LEAST_TIME) / self.haste,
                 gap_ppm: gap.map_or(FIRST_GAP_PPM, |gap| gap.min(FIRST_GAP_PPM)),
             }
         };

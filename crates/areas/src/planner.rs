@@ -44,8 +44,9 @@ pub struct Planner {
 pub struct Limits {
     /// The share of the sites above which one area makes dividing useless.
     pub most_share: f64,
-    /// Whether exchanges may share an area from the start.
-    pub may_cluster: bool,
+    /// For tests: the sites of an area with several exchanges, and by how much the areas' time is divided.
+    pub most_sites: Option<usize>,
+    pub haste: u32,
 }
 
 enum Stage {
@@ -80,7 +81,7 @@ impl Planner {
             let apart = (0..map.exchanges().len() as u32).collect();
             let mut division = Division::new(map, forest, apart, Vec::new());
             let count = clustering::sites(&division.map, &division.watershed).iter().sum();
-            let most_sites = if limits.may_cluster { clustering::most_sites(count, [own, all]) } else { 0 };
+            let most_sites = limits.most_sites.unwrap_or_else(|| clustering::most_sites(count, [own, all]));
             division.merge(&clustering::dense_borders(&division.map, &division.watershed, most_sites));
             Some((division, most_sites))
         })??;
@@ -91,7 +92,12 @@ impl Planner {
         if largest as f64 > limits.most_share * sites.iter().sum::<usize>() as f64 {
             return None;
         }
-        let mut own = Self::new(division, Knowledge::default(), Pace::new(&sites, all, most_sites), limits);
+        let mut own = Self::new(
+            division,
+            Knowledge::default(),
+            Pace::new(&sites, all, most_sites, limits.haste),
+            limits,
+        );
         (own.born, own.is_new) = (born, true);
         pool.install(|| own.rehearse(own.division.forest.cost() / COST_PER_FIRST_TEMPTATION));
         Some(own)

@@ -1,4 +1,5 @@
-use crate::maps::{certificate, divided, optimum, parse, seeds, town};
+use crate::maps::{certificate, divided, optimum, parse, seeds, town, town_of};
+use gridwise_areas::Divisible;
 use proof::Proved;
 use search::{Cheapest, Context, Cost, Instance, Presolved, Slice, Solution};
 use std::sync::Arc;
@@ -6,11 +7,22 @@ use steiner::Assurance;
 
 #[test]
 fn the_areas_prove_the_optimum_of_the_whole() {
-    // In the last two a conflict comes before any merge is allowed.
+    // In the last two a conflict once came before any merge was allowed.
     for seed in seeds(60).chain([100, 182]) {
         let (file, assurance) = (town(seed), [Assurance::Verify, Assurance::Plain][seed as usize % 4 / 3]);
         let whole = optimum(parse(&file, Assurance::Verify), 1);
         assert_eq!(optimum(divided(&file, assurance), 1 + seed as usize % 2), whole, "seed {seed}");
+    }
+}
+
+#[test]
+fn so_do_areas_that_merge_and_run_out_of_time() {
+    for seed in seeds(24) {
+        let file = town_of(seed, if seed % 8 == 2 { 40..50 } else { 6..20 });
+        let whole = parse(&file, Assurance::Verify);
+        let divided =
+            Divisible::in_miniature(whole.clone(), whole.sites().groups.len() / (2 + seed as usize % 3));
+        assert_eq!(optimum(Arc::new(divided), 2), optimum(whole, 1), "seed {seed}");
     }
 }
 

@@ -19,8 +19,12 @@ pub fn seeds(usual: u64) -> std::ops::Range<u64> {
 
 /// A grid with missing, free and parallel streets. Houses have drops, and some have prizes, as do some junctions.
 pub fn town(seed: u64) -> String {
+    town_of(seed, 3..14)
+}
+
+pub fn town_of(seed: u64, sides: std::ops::Range<u32>) -> String {
     let random = &mut Pcg64Mcg::seed_from_u64(seed);
-    let side = random.random_range(3..14u32);
+    let side = random.random_range(sides);
     let (corners, dearest) = (side * side, [4, 30, 5000][seed as usize % 3]);
     let (optional, free) = ([0.0, 0.5, 1.0][random.random_range(0..3)], random.random_range(0.0..0.1));
     let cost =
