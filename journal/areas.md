@@ -3,8 +3,8 @@
 **Problem.** At 0.5 a million premises took 12 to 18 GB on one machine, and more machines did not help. [Windows of the dual](dividing-the-lp.md) had lost to the cuts round whole districts.
 But a country has an exchange for every few thousand premises, and such cuts end there. [The manual](../docs/internals/areas.md) has the method as it stands.
 
-**Outcome.** It proves the optima of real regions, and the checker adds the areas up. At a million premises it is not yet quicker than the whole solve, so it is used only from 1.5 million sites.
-That threshold is a guess: the whole solve grows with the map, and a round of areas with its largest area. Nothing larger than a million has been run.
+**Outcome.** It proves the optima of real regions, and the checker adds the areas up. The design on this page, with one area for each exchange, was slower than the whole solve at a million premises.
+[Towns as areas](towns-as-areas.md) replaced its first plan and its rounds, and has the present figures. The code of this page is in 0f3d04a4.
 
 ## What a sketch had shown
 
@@ -75,14 +75,3 @@ The whole solve shows 0.35% after 58 to 74 s. The last row ran on another machin
 Where the time goes now: 5 s to read, 19 s for the first plan, about 35 s of rehearsals, and 55 s for one round of areas. That round has 610 s of work, so 19 s would do on 32 cores. It waits for areas of 48,000 to 73,000 sites.
 
 **Our wrong guess** was that areas are about as large as the exchanges' nearest cells, of at most 26,000 premises. A tree of the optimum takes no notice of distance, and one exchange serves most of a city.
-
-## What to try next
-
-1. Split a large area at a trunk, or keep a city's trees from merging in the first plan. This is the critical path.
-2. Let an area's bound outlive a change of prices, less what has got cheaper. A first round could then begin at once, and no large area would start cold again.
-3. Drop the barrier between rounds of windows. On 30 peers over half of the threads were idle.
-4. Give a hard area on a fleet a whole machine.
-
-## Ten million on one machine
-
-**The question,** which needs a machine of 32 cores that runs nothing else: how long does a country take from its files to its plan, with and without a longest route, and where does that time go?
