@@ -2,9 +2,7 @@
 
 use crate::forest::{join, leader};
 use crate::map::Map;
-use crate::tuning::{
-    LEAST_DENSITY, MOST_SITES, SITES_PER_GROWTH, SITES_PER_THREAD, SMALL_AREA, USEFUL_THREADS,
-};
+use crate::tuning::{GAIN_OF_THREADS, LEAST_DENSITY, MOST_SITES, SITES_PER_GROWTH, SMALL_AREA};
 use crate::watershed::{Area, Watershed};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -12,9 +10,9 @@ use search::Cost;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-/// How many sites an area of several exchanges may have, with so many threads on one machine, and on all.
-pub fn most_sites(sites: usize, [own, all]: [usize; 2]) -> usize {
-    (sites * own.min(USEFUL_THREADS) / all).max(own * SITES_PER_THREAD).min(MOST_SITES)
+/// How many sites an area of several exchanges may have, so that so many threads do not wait for it.
+pub fn most_sites(sites: usize, threads: usize) -> usize {
+    (sites * GAIN_OF_THREADS / threads).clamp(MOST_SITES[0], MOST_SITES[1])
 }
 
 /// By the area's number.

@@ -2,8 +2,8 @@
 
 use crate::rehearsal::Terms;
 use crate::tuning::{
-    EASY_SITES, FIRST_GAP_PPM, LEAST_TIME, MOST_WINDOW_PATIENCE, REHEARSAL_PER_SLICE, SLICE_GROWTH,
-    THREADS_PER_DUE, TIME_PER_SITE,
+    EASY_SITES, FIRST_GAP_PPM, GAIN_OF_THREADS, LEAST_TIME, MOST_WINDOW_PATIENCE, REHEARSAL_PER_SLICE,
+    SLICE_GROWTH, THREADS_PER_DUE, TIME_PER_SITE,
 };
 use crate::watershed::Area;
 use proof::AreaReceipt;
@@ -78,7 +78,9 @@ pub fn guess(sites: usize) -> Duration {
 
 impl Pace {
     pub fn new(sites: &[usize], threads: usize, most_sites: usize, haste: u32) -> Self {
-        let slice = sites.iter().copied().map(guess).sum::<Duration>() / threads as u32;
+        let guesses = || sites.iter().copied().map(guess);
+        let longest = guesses().max().unwrap_or_default() / threads.min(GAIN_OF_THREADS) as u32;
+        let slice = longest.max(guesses().sum::<Duration>() / threads as u32);
         Self { rounds: 0, slice: slice.max(LEAST_TIME), threads, most_sites, haste }
     }
 
@@ -108,10 +110,11 @@ impl Pace {
         let rest = slice * self.threads as f64 - easy;
         let allowance = |&(sites, gap): &(usize, Option<u32>)| {
             let due = gap.map_or(0.0, |gap| rest * weight(sites, gap) / weights).max(guess(sites));
-            // A solver gains less than in proportion to its threads.
-            let wanted = if gap.is_some() { due / slice } else { (THREADS_PER_DUE * due / slice).ceil() };
+            // A solver gains far less than in proportion to its threads.
+            let filled = due / slice;
+            let wanted = if gap.is_some() { filled } else { (THREADS_PER_DUE * filled * filled).ceil() };
             let threads = (wanted.round() as usize).clamp(1, self.threads);
-            let time = Duration::from_secs_f64((due / threads as f64).min(slice));
+            let time = Duration::from_secs_f64((due / threads.min(GAIN_OF_THREADS) as f64).min(slice));
             Allowance {
                 threads,
                 time: time.max(LEAST_TIME) / self.haste,

@@ -71,7 +71,7 @@ impl Planner {
     ) -> Option<Self> {
         read_beside(&instance);
         let (born, held) = (Instant::now(), context.best());
-        let (own, all) = (pool.current_num_threads(), threads(context, pool));
+        let all = threads(context, pool);
         let settings = settings(&instance);
         let (division, most_sites) = beside(pool, context, |interrupted| {
             let map = Map::new(instance);
@@ -81,7 +81,7 @@ impl Planner {
             let apart = (0..map.exchanges().len() as u32).collect();
             let mut division = Division::new(map, forest, apart, Vec::new());
             let count = clustering::sites(&division.map, &division.watershed).iter().sum();
-            let most_sites = limits.most_sites.unwrap_or_else(|| clustering::most_sites(count, [own, all]));
+            let most_sites = limits.most_sites.unwrap_or_else(|| clustering::most_sites(count, all));
             division.merge(&clustering::dense_borders(&division.map, &division.watershed, most_sites));
             Some((division, most_sites))
         })??;

@@ -14,14 +14,13 @@ pub const MOST_TOTAL_COST: Cost = 1 << 52;
 pub const LEAST_SITES_TO_CLUSTER: usize = 10_000;
 /// A border goes if it has so many thousandths of an edge for the root of the sites on its two sides.
 pub const LEAST_DENSITY: usize = 200;
-/// An area of several exchanges may have its share of the sites for so many threads, and always so many for each thread.
-pub const USEFUL_THREADS: usize = 4;
-pub const SITES_PER_THREAD: usize = 15_000;
+/// About how much sooner one large area is solved on any number of threads than on one.
+pub const GAIN_OF_THREADS: usize = 2;
 /// In one rehearsal an area may grow to so many sites, or by one for each so many that it has.
 pub const SMALL_AREA: usize = 20_000;
 pub const SITES_PER_GROWTH: usize = 4;
-/// It takes about 6 kB a site.
-pub const MOST_SITES: usize = 250_000;
+/// The range of the limit on an area of several exchanges. Single ones often have the first, and a site takes about 6 kB.
+pub const MOST_SITES: [usize; 2] = [60_000, 250_000];
 
 /// An area with more sites has a city's grid of streets, and each further site takes the second time.
 pub const EASY_SITES: usize = 8000;
@@ -32,8 +31,8 @@ pub const OVERTIME: u32 = 6;
 pub const FIRST_GAP_PPM: u32 = 2000;
 /// How long a solver that is out of time may take to stop.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-/// A round waits for its largest areas. They get so many times the threads that their work would fill.
-pub const THREADS_PER_DUE: f64 = 1.5;
+/// A round waits for its largest areas. One with the work of n slices gets so many times the square of n threads.
+pub const THREADS_PER_DUE: f64 = 2.0;
 /// Of the time of a round, while any area is open.
 pub const SLICE_GROWTH: f64 = 1.5;
 /// New prices make a hard area start again. So they wait while the areas' own gaps are so many times what the old ones lose.
