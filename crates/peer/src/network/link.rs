@@ -22,8 +22,10 @@ const REDIAL: Duration = Duration::from_millis(500);
 /// Each lane may have this much unacknowledged, or one message of any size. It is about what a slow link holds.
 /// QUIC delivers whatever it is given, however late, so a longer queue would outlast the overload that made it.
 const LANE_BYTES: u32 = 384 << 10;
+/// Whoever fetches a file sets its pace, by the chunks that it asks for. This holds them all, or the link would stand idle.
+const BULK_LANE_BYTES: u32 = 480 << 10;
 /// A message counts as at least this large, which gives each lane its own share of a connection's streams.
-const LEAST_BYTES: [u32; 4] = [LANE_BYTES / 256, LANE_BYTES / 256, LANE_BYTES / 128, LANE_BYTES / 128];
+const LEAST_BYTES: [u32; 4] = [LANE_BYTES / 256, LANE_BYTES / 256, LANE_BYTES / 128, BULK_LANE_BYTES / 128];
 /// An urgent message that fits in one, such as a vote, has a lane of its own, ahead of the solutions. It hardly delays them.
 const PACKET_BYTES: usize = 1200;
 /// Of the room for all links together, longer messages leave this much to that lane.
@@ -92,7 +94,8 @@ impl Link {
             topics: Topics::default(),
             newest: watch::Sender::new(None),
             dialling: Arc::new(Mutex::new(Instant::now())),
-            lanes: std::array::from_fn(|_| Semaphore::new(LANE_BYTES as usize)),
+            lanes: [LANE_BYTES, LANE_BYTES, LANE_BYTES, BULK_LANE_BYTES]
+                .map(|bytes| Semaphore::new(bytes as usize)),
             messages: AtomicU32::new(0),
         }
     }
