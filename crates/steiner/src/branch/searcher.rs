@@ -3,6 +3,8 @@
 use crate::evidence::Notes;
 use search::{Context, Decision, Expansion};
 
+pub(crate) type Encoding = Box<dyn FnOnce() -> Option<Vec<u8>> + Send>;
+
 /// Like a [`search::Cursor`], but it counts its work and can pause within a node.
 pub(crate) trait Searcher: Send {
     fn jump(&mut self, code: &[Decision]);
@@ -50,8 +52,8 @@ pub(crate) trait Searcher: Send {
         None
     }
 
-    /// The root just as it stands, with all that it has ruled out.
-    fn pause_root(&self) -> Option<Vec<u8>> {
+    /// The root just as it stands, with all that it has ruled out. The copy is quickly made, and its encoding is not.
+    fn pause_root(&self) -> Option<Encoding> {
         None
     }
 

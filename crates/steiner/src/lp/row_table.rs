@@ -2,17 +2,32 @@
 
 use super::row::{Kind, Row};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+use std::ops::Range;
+
+/// It only shares its rows' arcs. All the work waits until it is serialised, which another thread can do.
+#[derive(Clone, Default, Deserialize)]
+#[serde(from = "Written")]
+pub(super) struct RowTable {
+    rows: Vec<Row>,
+    keeps_names: bool,
+}
+
+/// Where some rows are in their table.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RowList(Range<usize>);
 
 /// A row comes after its parts.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct RowTable {
+#[derive(Default, Serialize, Deserialize)]
+struct Written {
     /// With how many plus arcs, minus arcs and parts each has.
     heads: Vec<(Kind, [u32; 3])>,
     /// Those arcs and parts, each as the step from the number before, which is mostly short.
     steps: Vec<i32>,
     /// One for each row, if they are kept.
     names: Option<Vec<u64>>,
+    /// For each time that a row is listed, the step to its place, its idle rounds and any dual.
+    listed: Vec<(i32, u8, Option<f64>)>,
     #[serde(skip)]
     last: u32,
     /// Equal rounded rows may have parts that hold in different cases, so the address of those counts.
@@ -20,23 +35,41 @@ pub(super) struct RowTable {
     places: FxHashMap<(u64, Kind, usize, Option<u64>), u32>,
 }
 
-/// For each row, the step to its place in the table, its idle rounds and any dual.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct RowList(Vec<(i32, u8, Option<f64>)>);
-
 impl RowTable {
     /// For the rows of a place, whose names say which of the whole's they are.
     pub fn with_names() -> Self {
-        Self { names: Some(vec![]), ..Self::default() }
+        Self { keeps_names: true, ..Self::default() }
     }
 
     pub fn list<'a>(&mut self, rows: impl IntoIterator<Item = &'a Row>) -> RowList {
-        let mut last = 0;
-        let entry =
-            |row: &Row| (step_to(self.place(row), &mut last), row.idle, (row.dual > 0.0).then_some(row.dual));
-        RowList(rows.into_iter().map(entry).collect())
+        self.keep(rows.into_iter().cloned())
     }
 
+    pub fn keep(&mut self, rows: impl Iterator<Item = Row>) -> RowList {
+        let start = self.rows.len();
+        self.rows.extend(rows);
+        RowList(start..self.rows.len())
+    }
+
+    pub fn into_rows(self) -> Vec<Row> {
+        self.rows
+    }
+}
+
+impl Serialize for RowTable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut written, mut last) =
+            (Written { names: self.keeps_names.then(Vec::new), ..Written::default() }, 0);
+        written.places.reserve(self.rows.len());
+        for row in &self.rows {
+            let step = step_to(written.place(row), &mut last);
+            written.listed.push((step, row.idle, (row.dual > 0.0).then_some(row.dual)));
+        }
+        written.serialize(serializer)
+    }
+}
+
+impl Written {
     fn place(&mut self, row: &Row) -> u32 {
         let key = (
             row.fingerprint,
@@ -55,33 +88,35 @@ impl RowTable {
         self.places.insert(key, place);
         place
     }
+}
 
-    pub fn into_rows(self) -> Vec<Row> {
-        let (mut rows, mut last) = (Vec::<Row>::with_capacity(self.heads.len()), 0);
-        let mut numbers = self.steps.into_iter().map(|step| take_step(step, &mut last));
-        for (kind, counts) in self.heads {
+impl From<Written> for RowTable {
+    fn from(Written { heads, steps, names, listed, .. }: Written) -> Self {
+        let (mut rows, mut last) = (Vec::<Row>::with_capacity(heads.len()), 0);
+        let mut numbers = steps.into_iter().map(|step| take_step(step, &mut last));
+        for (kind, counts) in heads {
             let [plus, minus, parts] =
                 counts.map(|count| Vec::from_iter(numbers.by_ref().take(count as usize)));
             let mut row = Row::new(kind, plus, minus);
             row.parts =
                 (!parts.is_empty()).then(|| parts.iter().map(|&at| rows[at as usize].clone()).collect());
-            row.name = self.names.as_ref().map_or(row.name, |names| names[rows.len()]);
+            row.name = names.as_ref().map_or(row.name, |names| names[rows.len()]);
             rows.push(row);
         }
-        rows
+        let mut last = 0;
+        let row = |(step, idle, dual): (i32, u8, Option<f64>)| {
+            let mut row = rows[take_step(step, &mut last) as usize].clone();
+            (row.idle, row.dual) = (idle, dual.unwrap_or(0.0));
+            row
+        };
+        Self { rows: listed.into_iter().map(row).collect(), keeps_names: names.is_some() }
     }
 }
 
 impl RowList {
     /// Given [all the rows](RowTable::into_rows) of its table.
     pub fn rows(&self, table: &[Row]) -> Vec<Row> {
-        let mut last = 0;
-        let row = |&(step, idle, dual): &(i32, u8, Option<f64>)| {
-            let mut row = table[take_step(step, &mut last) as usize].clone();
-            (row.idle, row.dual) = (idle, dual.unwrap_or(0.0));
-            row
-        };
-        self.0.iter().map(row).collect()
+        table[self.0.clone()].to_vec()
     }
 }
 
@@ -103,5 +138,6 @@ fn equal_rows_of_a_place_keep_their_own_names() {
     });
     let mut table = RowTable::with_names();
     let list = table.list(&rows);
+    let table: RowTable = postcard::from_bytes(&postcard::to_stdvec(&table).unwrap()).unwrap();
     assert_eq!(Vec::from_iter(list.rows(&table.into_rows()).iter().map(|row| row.name)), [3, 4, 3]);
 }

@@ -23,7 +23,7 @@ use crate::schedule::{Scheduled, saved_root};
 use crate::tiles::{Round, Tiling};
 use crate::tuning::{
     DRAFT_BYTES_PER_EDGE, DRAFT_SHRINKING, DRAFT_WORK_PER_BYTE, FLEET_SAVING_HASTE, NETWORK_BYTES_PER_ITEM,
-    SLICE_WORK, WORK_BETWEEN_SAVES,
+    SAVING_BESIDE_THREADS, SLICE_WORK, WORK_BETWEEN_SAVES,
 };
 use crate::{Settings, Technique};
 pub(crate) use first_tree::first_solution;
@@ -118,6 +118,8 @@ impl Presolver {
         let checked = checked.as_ref().map(|checked| checked as _);
         let (progress, news) = Progress::new(self.graph(), self.history.clone(), &self.fixed, checked);
         let mut active = Vec::new();
+        let is_pausing =
+            subproblems.iter().flat_map(|subproblem| &subproblem.pieces).any(Scheduled::is_pausing);
         for (index, subproblem) in subproblems.iter_mut().enumerate() {
             for mut scheduled in subproblem.pieces.drain(..) {
                 scheduled.subproblem = index;
@@ -134,7 +136,7 @@ impl Presolver {
             trees: &self.trees,
             // A draft would wait for the checker.
             is_enough: &|work, edges| {
-                (due(before + work, edges) || work >= until_saving)
+                (due(before + work, edges) || work >= until_saving || is_pausing)
                     && !derivations.iter().any(|derivation| derivation.is_checking())
             },
             has_failed: &|| derivations.iter().any(|derivation| derivation.rejection().is_some()),
@@ -212,6 +214,30 @@ impl Presolver {
         is_due && (has_shrunk() || pieces().any(|scheduled| self.has_unsaved_root(scheduled)))
     }
 
+    /// Returns whether to make one now. With threads to spare, one with a large root waits until another thread
+    /// has encoded that. It is then a turn or two old, but the others have not stood still.
+    fn prepares_draft(
+        &mut self,
+        subproblems: &mut [Subproblem],
+        threads: usize,
+        context: &dyn Context,
+    ) -> bool {
+        let is_due = self.has_news(subproblems) || self.saves(subproblems, threads);
+        let may_wait = !self.has_just_taken_over && threads >= SAVING_BESIDE_THREADS;
+        let (mut has_paused, mut waits) = (false, false);
+        for scheduled in subproblems.iter_mut().flat_map(|subproblem| &mut subproblem.pieces) {
+            if scheduled.take_paused_root() {
+                has_paused = true;
+            } else if is_due && self.has_unsaved_root(scheduled) {
+                match may_wait && scheduled.pause_root_beside() {
+                    true => waits = true,
+                    false => scheduled.pause_root(&|| context.interrupted()),
+                }
+            }
+        }
+        has_paused || is_due && !waits
+    }
+
     /// By the work that no draft holds, and the open edges.
     fn draft_due(&self) -> impl Fn(u64, usize) -> bool + use<> {
         let (least_work, last) = (self.least_work(), self.last_draft.0);
@@ -251,11 +277,7 @@ impl Presolver {
                 return Ok(Slice::Done(Presolved::Plan(
                     self.blueprint(subproblems)?.with_few_parts().encode()?,
                 )));
-            } else if !is_finished && (self.has_news(subproblems) || self.saves(subproblems, threads)) {
-                let pieces = subproblems.iter_mut().flat_map(|subproblem| &mut subproblem.pieces);
-                for scheduled in pieces.filter(|scheduled| self.has_unsaved_root(scheduled)) {
-                    scheduled.pause_root(&|| context.interrupted());
-                }
+            } else if !is_finished && self.prepares_draft(subproblems, threads, context) {
                 let draft = self.blueprint(subproblems)?.encode()?;
                 self.last_draft = (subproblems.iter().map(Subproblem::open_edges).sum(), draft.len() as u64);
                 (self.undrafted, self.unsaved, self.has_just_taken_over) = (0, 0, false);

@@ -34,9 +34,18 @@ impl Context for Fleet {
 
 /// The optimum, and the drafts and the work before it, unless the drafts are too many.
 fn presolve(instance: &Instance, dies: impl Fn(u64) -> bool, most_drafts: u64) -> Option<(Cost, u64, u64)> {
+    presolve_on(1, instance, dies, most_drafts)
+}
+
+fn presolve_on(
+    threads: usize,
+    instance: &Instance,
+    dies: impl Fn(u64) -> bool,
+    most_drafts: u64,
+) -> Option<(Cost, u64, u64)> {
     let begin = |seed| super::Presolver::new(instance.source(), seed);
     let (mut presolver, fleet, mut work) = (begin(0), &mut Fleet::default(), 0);
-    (0..most_drafts).find_map(|drafts| match presolver.run(1, fleet).unwrap() {
+    (0..most_drafts).find_map(|drafts| match presolver.run(threads, fleet).unwrap() {
         Slice::Draft(draft) => {
             if dies(drafts) {
                 work += std::mem::replace(&mut presolver, begin(drafts)).work;
@@ -87,6 +96,16 @@ fn a_swept_root_ends_though_its_presolve_dies_after_every_turn() {
 #[test]
 fn a_stepped_root_ends_though_its_presolve_dies_after_every_turn() {
     assert_ends_though_it_dies(false);
+}
+
+#[test]
+fn roots_that_are_saved_beside_their_search_lead_to_the_same_optimum() {
+    for (seed, assurance) in [(0, Assurance::Verify), (1, Assurance::Certify)] {
+        let instance = map(seed, seed == 0, assurance).with_slice(1);
+        let mortal =
+            presolve_on(crate::tuning::SAVING_BESIDE_THREADS, &instance, |drafts| drafts % 3 == 2, 1000);
+        assert_eq!(mortal.unwrap().0, presolve(&instance, |_| false, 1000).unwrap().0);
+    }
 }
 
 #[test]

@@ -32,13 +32,14 @@ use crate::heuristic::Tree;
 use crate::nested::NewSolver;
 use crate::part::Part;
 use crate::reduce::{self, Piece, Reduction, Run};
-use crate::tuning::PRESOLVE_STEP_WORK;
+use crate::tuning::{CHECK_BESIDE_EDGES, PRESOLVE_STEP_WORK};
 use crate::{Settings, Technique};
 use ::search::{Cost, Failure};
 use choice::Task;
 use forecasts::Forecasts;
 use prover::Prover;
 use race::Race;
+use search::Search;
 use std::borrow::Cow;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -70,6 +71,7 @@ pub(crate) struct Scheduled {
     engine: Option<Engine>,
     /// The cut LP as it was last saved, for the next race or search on the same graph.
     saved_root: std::sync::Arc<[u8]>,
+    is_to_pause: bool,
     /// The rest is left to the shared search.
     pub is_handed_over: bool,
     /// Presolve's own books: its name, the index of its subproblem, and the work that has yet to be added to that one's.
@@ -89,6 +91,7 @@ impl Scheduled {
             race: None,
             engine: None,
             saved_root: [].into(),
+            is_to_pause: false,
             is_handed_over: false,
             name: 0,
             subproblem: 0,
@@ -137,9 +140,34 @@ impl Scheduled {
 
     /// Has the next blueprint hold its root as it now stands.
     pub fn pause_root(&mut self, stop: &dyn Fn() -> bool) {
-        if let Some(paused) = self.race.as_mut().and_then(|race| race.pause_root(stop)) {
-            self.saved_root = paused.into();
-        }
+        self.keep_root(|search, cutoff| search.pause_root(cutoff, stop));
+    }
+
+    /// Has its next step begin that on another thread, if the graph is large enough. Returns whether it is.
+    pub fn pause_root_beside(&mut self) -> bool {
+        let is_large = self.open_edges() >= CHECK_BESIDE_EDGES;
+        self.is_to_pause |= is_large && !self.is_pausing();
+        is_large
+    }
+
+    pub fn is_pausing(&self) -> bool {
+        self.is_to_pause || self.race.as_deref().and_then(Race::cuts).is_some_and(Search::is_pausing)
+    }
+
+    /// Returns whether that has just ended.
+    pub fn take_paused_root(&mut self) -> bool {
+        let was_pausing = self.is_pausing();
+        self.keep_root(|search, _| search.take_paused());
+        was_pausing && !self.is_pausing()
+    }
+
+    fn keep_root(&mut self, pause: impl FnOnce(&mut Search, Cost) -> Option<Vec<u8>>) {
+        let paused = self
+            .race
+            .as_mut()
+            .and_then(|race| race.cuts_to_pause())
+            .and_then(|(it, cutoff)| pause(it, cutoff));
+        paused.into_iter().for_each(|paused| self.saved_root = paused.into());
     }
 
     /// Takes what it can of a tree of the whole `instance`, which has the vertices that are `inside`.
@@ -211,6 +239,11 @@ impl Scheduled {
         let work = AtomicU64::new(PRESOLVE_STEP_WORK);
         let settings = conditions.settings.without(self.piece.barred.iter().copied());
         let run = Run::new(settings, conditions.stop, &work);
+        if std::mem::take(&mut self.is_to_pause)
+            && let Some((search, cutoff)) = self.race.as_mut().and_then(|race| race.cuts_to_pause())
+        {
+            search.begin_pausing(cutoff);
+        }
         self.is_handed_over |= !settings.uses(Technique::Presolve);
         let blocks =
             if self.is_finished() || run.stopped() { Vec::new() } else { self.step(conditions, run) };
@@ -331,6 +364,9 @@ impl Scheduled {
         reduce::flaws::in_proof(&notes, prover.technique(), run);
         if let Err(failure) = piece.settle(&race.tree(), &notes, run) {
             self.bar(prover.technique(), failure, run);
+        }
+        if race.graph().edges().len() >= CHECK_BESIDE_EDGES {
+            crate::share::discard(race);
         }
     }
 

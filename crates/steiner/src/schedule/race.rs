@@ -185,11 +185,12 @@ impl Race {
         self.cuts()?.save_root()
     }
 
-    pub fn pause_root(&mut self, stop: &dyn Fn() -> bool) -> Option<Vec<u8>> {
+    /// That search, with the cutoff for which to pause its root.
+    pub fn cuts_to_pause(&mut self) -> Option<(&mut Search, Cost)> {
         let State::Search(search) = &mut self.states[Prover::Search(Engine::Cuts).index()] else {
             return None;
         };
-        search.pause_root(self.held.gap().cutoff, stop)
+        Some((search, self.held.gap().cutoff))
     }
 
     /// What the next race should know.

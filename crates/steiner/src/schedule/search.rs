@@ -10,6 +10,7 @@ use crate::branch::{DepthFirst, Engine, Searcher};
 use crate::evidence::{Condensing, Notes, SavedNotes, checks_beside};
 use crate::method::{Gap, Method, Pruning, Turn, Witness, ready};
 use crate::part::{Part, Size};
+use crate::share::Background;
 use crate::tuning::{
     ESTIMATE_BELIEVED_FACTOR, FIRST_DIVE_FACTOR, LEAST_SAVED_ROOT_WORK, LONG_SEARCH_FACTOR,
     UNFINISHED_ROOT_FACTOR, WORK_PER_LOOKUP,
@@ -17,6 +18,7 @@ use crate::tuning::{
 use crate::{Assurance, Technique};
 use search::{Context, Cost, Expansion};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 pub(super) struct Search {
     engine: Engine,
@@ -25,6 +27,7 @@ pub(super) struct Search {
     pub will_catch_up: bool,
     /// Its root's work when that was last paused.
     pub saved_work: u64,
+    pausing: Option<Background<Option<Vec<u8>>>>,
     searcher: Box<dyn Searcher>,
     notes: Notes,
     condensing: Condensing,
@@ -53,6 +56,7 @@ impl Search {
             will_catch_up: engine == Engine::Cuts && Size::of(part.graph()).is_fine_mesh(),
             part,
             saved_work: 0,
+            pausing: None,
             searcher,
             notes,
             condensing: Condensing::default(),
@@ -81,15 +85,37 @@ impl Search {
 
     /// For the presolve that takes over from this one.
     pub fn pause_root(&mut self, cutoff: Cost, stop: &dyn Fn() -> bool) -> Option<Vec<u8>> {
-        let (root, is_at_root, graph) = (self.root_notes().clone(), self.is_at_root(), self.part.graph());
-        let notes = match self.part.settings().assurance {
-            Assurance::Verify if is_at_root => self.condensing.save(&root, graph, cutoff, stop)?,
-            Assurance::Verify => Condensing::default().save(&root, graph, cutoff, stop)?,
-            _ => SavedNotes::Whole(root.copy().take()),
-        };
-        self.saved_work = self.root_work();
-        PausedRoot { cutoff, bound: self.bound, notes, searcher: self.searcher.pause_root()? }
+        let (root, mut fresh) = (self.root_notes().clone(), Condensing::default());
+        let condensing = if self.is_at_root() { &mut self.condensing } else { &mut fresh };
+        let notes = saved_notes(&self.part, &root, condensing, cutoff, stop)?;
+        (self.saved_work, self.pausing) = (self.root_work(), None);
+        PausedRoot { cutoff, bound: self.bound, notes, searcher: self.searcher.pause_root()?()? }
             .encode(&self.part)
+    }
+
+    /// The same from a copy, on one of the pool's threads, while the root goes on with the others.
+    pub fn begin_pausing(&mut self, cutoff: Cost) {
+        let Some(encoding) = self.searcher.pause_root() else {
+            return;
+        };
+        let (part, root, bound) = (self.part.clone(), self.root_notes().copy(), self.bound);
+        self.saved_work = self.root_work();
+        self.pausing = Some(Background::start(move |stop| {
+            let notes =
+                saved_notes(&part, &root, &mut Condensing::default(), cutoff, &|| stop.load(Relaxed))?;
+            PausedRoot { cutoff, bound, notes, searcher: encoding()? }.encode(&part)
+        }));
+    }
+
+    pub fn is_pausing(&self) -> bool {
+        self.pausing.is_some()
+    }
+
+    /// Once that has ended.
+    pub fn take_paused(&mut self) -> Option<Vec<u8>> {
+        let mut paused = None;
+        Background::is_over(&mut self.pausing, &mut paused);
+        paused
     }
 
     fn root_notes(&self) -> &Notes {
@@ -181,6 +207,19 @@ impl Search {
 
     fn gap(&self, cutoff: Cost) -> f64 {
         cutoff.saturating_sub(self.bound).max(1) as f64
+    }
+}
+
+fn saved_notes(
+    part: &Part,
+    root: &Notes,
+    condensing: &mut Condensing,
+    cutoff: Cost,
+    stop: &dyn Fn() -> bool,
+) -> Option<SavedNotes> {
+    match part.settings().assurance {
+        Assurance::Verify => condensing.save(root, part.graph(), cutoff, stop),
+        _ => Some(SavedNotes::Whole(root.copy().take())),
     }
 }
 

@@ -46,6 +46,28 @@ fn advance_with(
 
 #[test]
 fn a_draft_keeps_the_work_of_a_long_root() {
+    assert_root_is_kept(|mut first| {
+        first.pause_root(&|| false);
+        first
+    });
+}
+
+#[test]
+fn a_root_that_goes_on_while_it_is_saved_is_kept_as_it_was() {
+    assert_root_is_kept(|mut first| {
+        assert!(first.pause_root_beside() && !first.take_paused_root());
+        let (work, pool) =
+            (first.race_work(), rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap());
+        let (mut first, _) = pool.install(|| advance_until(first, |own| own.race_work() > work));
+        while !first.take_paused_root() {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+        assert!(first.has_unsaved_root(0));
+        first
+    });
+}
+
+fn assert_root_is_kept(pause: impl FnOnce(Scheduled) -> Scheduled) {
     let (random, side) = (&mut Pcg64Mcg::seed_from_u64(0), 90);
     let across = (0..side * side).filter(|vertex| (vertex + 1) % side > 0).map(|vertex| [vertex, vertex + 1]);
     let ends = across.chain((side..side * side).map(|vertex| [vertex - side, vertex]));
@@ -53,10 +75,10 @@ fn a_draft_keeps_the_work_of_a_long_root() {
     let graph = Graph::new((side * side) as usize, edges, (0..side * side).step_by(37).collect());
     let fresh = || Scheduled::new(piece_of(&graph));
     let (begun, _) = advance_until(fresh(), |own| own.piece.lower_bound() > 0);
-    let (mut first, work) = advance_until(fresh(), |own| own.race_work() > Some(1_500_000_000));
+    let (first, work) = advance_until(fresh(), |own| own.race_work() > Some(1_500_000_000));
     assert!(first.has_unsaved_root(crate::tuning::LEAST_SAVED_ROOT_WORK));
-    first.pause_root(&|| false);
     let (least, bound) = (begun.piece.lower_bound(), first.piece.lower_bound());
+    let mut first = pause(first);
 
     let part = PartBlueprint { bound: 0, ..first.blueprint().unwrap() };
     let graph = part.graph();

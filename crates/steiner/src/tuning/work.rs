@@ -55,6 +55,8 @@ pub(crate) const REGION_FEWEST_EDGES: usize = 20_000;
 pub(crate) const DRAFT_WORK_PER_BYTE: u64 = 400;
 /// A guess at the size of the first.
 pub(crate) const DRAFT_BYTES_PER_EDGE: u64 = 4;
+/// With so many threads a root is saved beside its search. That checks its last dual twice, which fewer cannot spare.
+pub(crate) const SAVING_BESIDE_THREADS: usize = 3;
 /// A draft must be smaller than the last by one part in this many.
 pub(crate) const DRAFT_SHRINKING: usize = 16;
 /// Or else it saves whatever has changed: at first after about a second, usually after four, and after twenty

@@ -11,7 +11,7 @@ mod tree;
 
 pub(crate) use rounding::{ERRANDS, run_errand};
 
-use super::Searcher;
+use super::searcher::{Encoding, Searcher};
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::heuristic::Tree;
@@ -114,8 +114,9 @@ impl Searcher for CutCursor {
         self.search.save_root(self.part.graph())
     }
 
-    fn pause_root(&self) -> Option<Vec<u8>> {
-        self.search.pause_root()
+    fn pause_root(&self) -> Option<Encoding> {
+        let paused = self.search.pause_root()?;
+        Some(Box::new(move || postcard::to_stdvec(&paused).ok()))
     }
 
     fn resume_root(&mut self, paused: Vec<u8>) {

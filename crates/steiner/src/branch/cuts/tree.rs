@@ -94,8 +94,8 @@ impl BranchAndCut {
         Some(self.path.first().filter(|_| self.code.is_empty())?.relaxation.save(graph).encode())
     }
 
-    pub fn pause_root(&self) -> Option<Vec<u8>> {
-        postcard::to_stdvec(&PausedNode::new(self.path.first().filter(|_| self.code.is_empty())?)).ok()
+    pub fn pause_root(&self) -> Option<PausedNode> {
+        self.path.first().filter(|_| self.code.is_empty()).map(PausedNode::new)
     }
 
     pub fn resume_root(&mut self, paused: Vec<u8>) {

@@ -76,7 +76,7 @@ impl PausedLp {
         let pace = |steps: &Steps| [steps.typical_dual, steps.dual_share];
         let CutLp { rounds, shortfall, saddle_value, last_gap, creep, allows_zero_half, spell, .. } = *own;
         Self {
-            rows: table.list(swept.iter().chain(later).chain(found)),
+            rows: table.keep(swept.into_iter().chain(later.iter().chain(found).cloned())),
             values,
             aim: own.aim.clone(),
             rounds,

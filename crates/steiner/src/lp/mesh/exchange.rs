@@ -160,7 +160,7 @@ impl MeshLp {
 
     /// The same, but each cut has its dead arcs too. Without those it would take a flood to find its set again.
     pub fn borders(&self, digraph: &Digraph) -> Vec<Row> {
-        self.rows_with(digraph, Cut::border, &mut Effort::new(u64::MAX, &|| false).on_threads(1))
+        self.rows_with(digraph, Cut::border, &mut Effort::new(u64::MAX, &|| false))
     }
 
     fn rows_with(&self, digraph: &Digraph, of_cut: fn(&Cut, &Mesh) -> Row, effort: &mut Effort) -> Vec<Row> {
