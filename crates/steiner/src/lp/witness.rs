@@ -8,7 +8,9 @@ use super::exact_dual::Charges;
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
+use crate::share::lock;
 use proof::format::{Dual, Ends, Inequality};
+use std::sync::Mutex;
 
 /// If it is interrupted it leaves out sinks, and so shows less.
 pub(super) fn witness(
@@ -21,11 +23,14 @@ pub(super) fn witness(
     let (mut dual, cuts) = without_layers(graph, digraph.root, rows, (shift, exact));
     let sinks: Vec<_> = cuts.chunk_by(|a, b| a.0 == b.0).collect();
     let ways = Ways::new(digraph, chains);
-    let layers = effort.share(sinks.chunks(effort.stretch(sinks.len())), |sinks, effort| {
-        let mut descent = Descent::new(&ways);
-        sinks.iter().take_while(|_| !effort.interrupted()).map(|cuts| descent.layer(cuts)).collect::<Vec<_>>()
+    // A few sinks have the cuts round districts, and nearly all of the work. So equal stretches would not do.
+    let queue = Mutex::new(sinks.iter());
+    let layers = effort.share(0..effort.threads().min(sinks.len()), |_, effort| {
+        let (mut descent, sinks) = (Descent::new(&ways), std::iter::from_fn(|| lock(&queue).next()));
+        sinks.take_while(|_| !effort.interrupted()).map(|cuts| descent.layer(cuts)).collect::<Vec<_>>()
     });
     dual.layers = layers.into_iter().flatten().collect();
+    dual.layers.sort_by_key(|layer| layer.sink);
     dual
 }
 
