@@ -36,7 +36,7 @@ Seconds from the command, in the slowest of the three runs. The last column has 
 | Its tasks, 1,381 of them | 0.07, 0.91 | 2.0, 5.4, 7.6 | 4.5, 6.1, 7.6 (38) | 8.9, 6.9 |
 | Search | No map needed any | | | |
 | The optimum is acknowledged | 0.11, 1.31 | 3.4, **7.0, 16.3** | | 15.6, 13.2 |
-| A read of a job meanwhile, by the command | 0.22, 0.50 | | | |
+| `status --json` of a job meanwhile | 0.22, 0.50 | | | |
 
 | Live threads | Until 90% of the jobs, 7.0 s | In the other runs | Thread-seconds in the tail |
 |---|---|---|---|
@@ -57,7 +57,7 @@ Seconds from the command, in the slowest of the three runs. The last column has 
 | `optional-demanding` | 9.5, 13.3, 8.2 | 3.6 to 4.2 | None |
 | `aachen-reach100` | 11.6, 10.4, under 7 | 3.5 to 3.9 | Two, of 0.03 s |
 
-Each is one cut LP, which keeps half of one machine busy while a hundred have nothing to do. A deputy began on most of them after 7 to 10 s, and never won.
+Each is one cut LP, which keeps half of one machine busy while a hundred have nothing to do. A [standby](standby.md) began on most of the meshes 7 to 10 s into their presolves, and never won.
 The last machines were not the slow ones: their small solve took 0.40 to 0.81 s.
 
 **Up to the 90% the links decide.** The first site sent 60 to 85 Mbit/s of the 100 that it has, and about a fifth more bytes than the files have. In the first run the peers had just started, and it sent only 45 to 70.
@@ -82,7 +82,7 @@ The limit for two million is about 6 s. Its 957 MB pack to 66.6, which take 5.3 
 | A keeper or a gateway parses it: typical, and slowest | 13.4, 17.3 | | 25 times, in 4 to 5 GB each |
 | 19,174 tasks: typical, slowest 1%, and longest | 0.06, 2.8, 12.2 | Never | 7,031 s in all, on every machine |
 | A first tree is shown, and a better one | | 40, 54 | The next came at 230 |
-| A read of the job: typical, and slowest | **5.1, 8.2** | | |
+| `status --json`: typical, and slowest | 5.1, 8.2 | | It lists all the tree's edges |
 
 | Live threads, until the limit | |
 |---|---|
