@@ -95,3 +95,33 @@ The limit for two million is about 6 s. Its 957 MB pack to 66.6, which take 5.3 
 So the links and the messages were idle, and what is missing is tasks that are ready: the first round never ended. Two deputies repeated the planner's own work, in 7 and 8 GB.
 
 Eight million premises import in 108 s on eight cores, to 3.9 GB. After 22 s the fleet refuses them: reading the file takes 22.1 GB, and a peer with `--memory 28G` has 21.5 for jobs.
+
+## What was changed after the first run
+
+**The slowest maps leave half of their machine idle, so that came first.** Eight threads were run on two cores under `perf`. A fair scheduler slows all that can run alike, so each sample, divided by the threads that ran in the same 50 ms,
+gives its share of the time on eight free cores. For `drops-demanding` that predicted 4.6 busy cores, and the machines had shown 4.1 to 4.4.
+
+| Seconds of eight free cores, in one run each | `drops-demanding` | `optional-demanding` |
+|---|---|---|
+| Before the LP, on one to three threads | 1.8 | 1.8 |
+| **Two drafts, on one thread** | 1.3 | 1.2 |
+| The LP's rounds, on six or seven | 4.4 | 3.7 |
+| The endgame and the last check | 0.6 | 0.7 |
+
+| Change | What it gained by itself |
+|---|---|
+| **A large root is saved beside its search.** The search only copies its rows' pointers. Another thread checks the notes, numbers the rows and compresses them, and the draft follows a turn later | The drafts' stalls went from 1.3 s to about 0.2 in that profile. It takes three threads, since the last dual is then checked twice |
+| A witness's sinks are shared out one by one. A few have nearly all the work | It stood for 0.2 s of the profile, and was not timed alone |
+| **[The links' window follows what they deliver](transport.md#stray-losses)** | Little on a clean link. 5.1 s for 18.7 on one that loses a packet in a thousand |
+| **A batch's light files go abroad first.** The largest are the last to be read, and had found only the keepers and gateways left at home. Those parse and pass on every file | Not timed alone. In the first run eleven maps ran on both kinds of machine, and took 1.17 times as long there as a median, from 0.8 to 3.3 |
+
+The first two together, on 32 idle cores as four solves of eight threads each: both meshes on three seeds took 67.8, 66.3 and 75.0 s in all before, and 67.5, 56.0 and 60.2 after, in alternate runs (7b9d7909 and the commits on it).
+So the gain is about a tenth, and one pair showed none. The reach maps did not change. The price is a draft that is a second or two older when a planner dies.
+
+**A wrong guess.** At first only drafts that merely saved a root waited for the other thread. But the first and dearest draft also has the reductions' news, and so still stopped everything.
+
+**Not built: a second seed for each slow map from the start.** `aachen-reach100` takes 5.7 to 11.9 s by its seed alone, so the better of two would gain. But nothing says which maps are slow until the others have ended, 3 s in.
+And in their own site there is no idle machine before that.
+
+**On 30 peers of one thread,** with shaped links and a peer wiped every 10 s, a real quarter was proved in each of six runs with a limit of 45 s a job, three before those changes and three after.
+`optional-demanding` took 32 to 37 s in both, so **the target of 30 s is missed**. That is one thread's time for its LP.
