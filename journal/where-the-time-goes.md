@@ -125,3 +125,7 @@ And in their own site there is no idle machine before that.
 
 **On 30 peers of one thread,** with shaped links and a peer wiped every 10 s, a real quarter was proved in each of six runs with a limit of 45 s a job, three before those changes and three after.
 `optional-demanding` took 32 to 37 s in both, so **the target of 30 s is missed**. That is one thread's time for its LP.
+
+## The second run
+
+**The questions.** Since the first run areas have been rewritten, and a large file travels in pieces. Does the fleet now bound ten million premises, what does it wait for, and what does its planner's death cost? And what is left of a quarter's tail?
