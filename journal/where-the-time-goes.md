@@ -113,12 +113,15 @@ gives its share of the time on eight free cores. For `drops-demanding` that pred
 | **A large root is saved beside its search.** The search only copies its rows' pointers. Another thread checks the notes, numbers the rows and compresses them, and the draft follows a turn later | The drafts' stalls went from 1.3 s to about 0.2 in that profile. It takes three threads, since the last dual is then checked twice |
 | A witness's sinks are shared out one by one. A few have nearly all the work | It stood for 0.2 s of the profile, and was not timed alone |
 | **[The links' window follows what they deliver](transport.md#stray-losses)** | Little on a clean link. 5.1 s for 18.7 on one that loses a packet in a thousand |
-| **A batch's light files go abroad first.** The largest are the last to be read, and had found only the keepers and gateways left at home. Those parse and pass on every file | Not timed alone. In the first run eleven maps ran on both kinds of machine, and took 1.17 times as long there as a median, from 0.8 to 3.3 |
 
 The first two together, on 32 idle cores as four solves of eight threads each: both meshes on three seeds took 67.8, 66.3 and 75.0 s in all before, and 67.5, 56.0 and 60.2 after, in alternate runs (7b9d7909 and the commits on it).
 So the gain is about a tenth, and one pair showed none. The reach maps did not change. The price is a draft that is a second or two older when a planner dies.
 
 **A wrong guess.** At first only drafts that merely saved a root waited for the other thread. But the first and dearest draft also has the reductions' news, and so still stopped everything.
+
+**Tried, and not kept: a batch's light files go abroad first.** The largest files are the last to be read, and find only the keepers and gateways left at home, which parse and pass on every file.
+In the first run eleven maps ran on both kinds of machine, and took 1.17 times as long on those as a median, from 0.8 to 3.3. The second run's build sent files of up to 512 KiB abroad, by one more key in `schedule/placement.rs`.
+It was not timed alone, and it goes against a test of the simulator, by which a batch fills its own site first.
 
 **Not built: a second seed for each slow map from the start.** `aachen-reach100` takes 5.7 to 11.9 s by its seed alone, so the better of two would gain. But nothing says which maps are slow until the others have ended, 3 s in.
 And in their own site there is no idle machine before that.
