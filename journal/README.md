@@ -123,18 +123,26 @@ Read these five first:
 
 | Countries and rules | |
 |---|---|
-| [areas](areas.md) | A map is divided at the watershed of its exchanges, and why that is not yet quicker at a million premises |
+| [areas](areas.md) | A map is divided at the watershed of its exchanges, and why one area for each was slow |
+| [towns-as-areas](towns-as-areas.md) | A town's exchanges share an area, and the areas are solved first |
 | [large-areas](large-areas.md) | The endgame shows its bound, and a dispute that is too hard as a whole is patched window by window |
+| [streets](streets.md) | A town with drops: the LP, its flows and a local search take each street whole |
 | [wide-reaches](wide-reaches.md) | Sites that list their insides are trimmed, and a plan with no exchange is rooted, before all else |
 | [deputy](deputy.md) | A deputy for a large job's planner |
-| [block-store](block-store.md) | One transfer, a store for outputs, and the design of a manifest |
+| [block-store](block-store.md) | One transfer, a store for outputs, and a file in pieces |
+| [large-jobs](large-jobs.md) | Who holds a country, its trees as patches, and tasks of unequal size |
+| [no-planner](no-planner.md) | The design of areas with no planner, and what it would gain |
+| [where-the-time-goes](where-the-time-goes.md) | A quarter and a country on 900 cores, beside the limits of that hardware |
 | [slow-links](slow-links.md) | What a map's tasks send between data centres |
 | [longest-route](longest-route.md) | The plain optimum first, then annealing and route cuts |
+| [districts](districts.md) | A country's longest route, as one LP that is solved district by district |
 | [lengths-in-an-instance](lengths-in-an-instance.md) | How a file states lengths and limits |
-| [rings](rings.md) | Protected sites: the model, plain trees on rings, and why reliability branching lost |
+| [rings](rings.md) | Protected sites: why the first solver lost to its prototype, zero-half cuts, dives, and ducts along roads |
 | [asking-once](asking-once.md) | Published schemas are data, and any other column of kinds is asked about |
 | [published-formats](published-formats.md) | GeoParquet, FlatGeobuf, and layers in several files |
-| [a-countrys-files](a-countrys-files.md) | Where an import and a plan spend their time, and the design of an instance in pieces |
+| [a-countrys-files](a-countrys-files.md) | Ten million premises in and out: the instance in pieces, plans by districts, and where the time goes |
+| [equipment](equipment.md) | Cabinets, splitters and cables, by a dynamic program on the tree |
+| [opening-costs](opening-costs.md) | An exchange that costs something to open |
 | [writing-a-geopackage](writing-a-geopackage.md) | A writer that streams |
 | [drops-and-buildings](drops-and-buildings.md) | Drops that keep out of other buildings |
 

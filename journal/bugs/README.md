@@ -600,6 +600,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A test took one run's longest wait in a cut for a certainty](a-cuts-longest-wait-was-one-draw.md) | Fixed |
 | [A budget that Python had computed was refused](a-decimal-budget-was-refused.md) | Fixed |
 | [The simulator holds the fleet to a deletion that damage took from every disk](a-deletion-that-no-disk-kept.md) | Fixed |
+| [A deputy took over from a planner that was verifying a tree](a-deputy-took-over-from-a-live-planner.md) | Fixed |
 | [A long download that breaks off is not tried again](a-download-that-breaks-off-is-not-tried-again.md) | Fixed |
 | [A plan's two layers were refused where a drop stops short of its site](a-drop-that-stops-short-parted-a-plans-layers.md) | Fixed |
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
@@ -625,6 +626,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A large city showed no tree](a-large-city-showed-no-tree.md) | Fixed |
 | [A large machine that only helped served one planner for good](a-large-helper-served-one-planner-for-good.md) | Fixed |
 | [One finely drawn outline kept `import` busy for minutes](a-large-outline-took-minutes.md) | Fixed |
+| [A large submission was sent to one peer after another](a-large-submission-went-to-every-peer.md) | Fixed |
 | [A KML's late declaration crashed the import](a-late-declaration-crashed-the-import.md) | Fixed |
 | [A layer in UTF-16 was said to have no sites](a-layer-in-utf-16-had-no-sites.md) | Fixed |
 | [A planner that was a leaf found helpers in one site only](a-leaf-found-helpers-in-one-site.md) | Fixed |
@@ -688,6 +690,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A variant's rounding grows finer each time](a-variants-rounding-grows-finer.md) | Fixed |
 | [Votes and probes waited behind a large tree](a-vote-waited-behind-a-large-tree.md) | Fixed |
 | [A job that was being watched became unreadable when its file dropped to one site](a-watched-job-became-unreadable.md) | Fixed |
+| [A job with protected sites failed at a node that "has no choice left"](a-whole-lp-solution-was-no-plan.md) | Fixed |
 | [A wide reach was refused for repeated lines that were not there](a-wide-reach-was-blamed-on-lines.md) | Fixed |
 | [On slow disks, a wiped site refused for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Fixed |
 | [A peer that woke from a pause brought a dead peer's claims back](a-woken-peer-revived-dead-claims.md) | Fixed |
@@ -756,6 +759,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Leaves followed a mixture of divisions](leaves-followed-a-mixture-of-divisions.md) | Fixed |
 | [A job that outgrows the small peers can make many of them run short at once](many-small-peers-try-a-large-job.md) | Fixed |
 | [`may-wipe` never freed a leaf, and a new peer denied that a machine existed](may-wipe-did-not-ask-the-fleet.md) | Fixed |
+| [With a longest route, a large map kept its shortest routes for a plan](mended-plans-were-dropped.md) | Fixed |
 | [R's `NA` beside `Asphalt` was refused](na-beside-asphalt-was-refused.md) | Fixed |
 | [New keys brought back a site whose `site retire` was interrupted](new-keys-bring-back-a-retired-site.md) | Fixed |
 | [`--rekey` with no `authority.toml` dropped the `--names`](new-keys-for-a-lost-authority-lost-the-names.md) | Fixed |
@@ -849,6 +853,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [what-if dropped its phases unsaid](what-if-dropped-phases-unsaid.md) | Fixed |
 | [An original with no plan had no proved variant](what-if-of-an-infeasible-original.md) | Fixed |
 | [`what-if` read a pipe twice](what-if-read-a-pipe-twice.md) | Fixed |
+| [A window asked a tree for two routes, so plans with rings stayed 3% too dear](windows-asked-trees-for-two-routes.md) | Fixed |
 | [Windows line ends in one file of keys stopped every revocation](windows-line-ends-locked-the-keys.md) | Fixed |
 | [On a real graph, throughput counted as under 90% while every worker was busy](work-has-no-one-unit.md) | Fixed |
 | [A clock that had been ahead pinned a machine to its old address](wrong-clock-spoils-the-machine-list.md) | Fixed |
