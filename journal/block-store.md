@@ -1,4 +1,4 @@
-# One transfer, and a store for outputs
+# One transfer, a store for outputs, and a file in pieces
 
 ## One transfer
 
@@ -26,12 +26,39 @@ In the simulator, two peers had made about 48 outputs of 2 MiB when both lost po
 
 A job that is stopped and resumed still keeps [only the first 31 MiB](bugs/one-long-step-begins-again.md).
 
-## The manifest, which is not built
+## A large job's file
 
-The areas' planner holds the whole map, so a manifest would have had no user yet. This is the design that the measurements in [slow-links.md](slow-links.md) point to.
+**The problem.** A file was one blob. Each peer gathered its chunks in memory, joined and copied them, and hashed the whole on the protocol's thread: three times its size, which is 1.2 GB for ten million premises.
+It was read whole again to serve one chunk, at each boot, and by the scrub. A restart began the transfer again, and a variant sent everything.
 
-- The job's file stays one small blob, which names its pieces. So ids, marks and votes do not change.
-- A **piece** is by place, and fixed at import. An area is by watershed, and moves. So an area's task names the pieces that it overlaps, and its own block holds only its members, prices and start. No edge's cost then crosses a slow link twice.
-- A piece decodes alone: one range of the vertices, their edges and roles, and final costs. Names and geometry are in pieces of their own, which are sent last.
-- A solution names each piece's parents, so a place that has not changed keeps its name.
-- A keeper holds the file if it holds the manifest, and every block that it and the verdict name. `truth/job/holding.rs` is the one place that says so.
+| | |
+|---|---|
+| The job's file is a manifest, and its blocks are shared between jobs on the disk | Our first design. Every rule that says "the disk holds the file" would change: votes, looks, read-backs, the scrub, `may-wipe`, `forget`, exports. Shared blocks also need counting, which an old or torn disk gets wrong |
+| Cut at the blocks of [the instance's own format](../docs/reference/pieces.md) | The protocol would know a format, and a packed text would gain nothing |
+| Cut at fixed offsets | One more road moves every later piece |
+| **Cut by content (FastCDC) for the transfer only, and join the pieces into the same one file** | Kept. Nothing that is stored or acknowledged has changed, so no format has a new number |
+
+The manifest is a hint. It is made whenever the file is checked, and is never stored. A piece is written as it comes, and the join checks each piece and the whole, so a wrong manifest or a rotten piece costs a fetch.
+A piece that another job's file on the same disk has is not fetched. That also makes a resumed job's file, which every peer used to read into memory to copy.
+
+The cost is that each byte is written twice, a disk needs twice the file's size for a moment, and a variant takes its whole size on every disk. A peer with a full disk can no longer plan a large job from memory.
+
+Simulated, with a file of 16 MiB (`sim/src/tests/large_files.rs`). The figures are the tests' limits.
+
+| | Files' worth between sites |
+|---|---|
+| To 18 disks in three sites, of which two machines ever hold it in memory | Under 2.1 |
+| A variant with 13 more bytes in the middle, to two other sites | Under 0.15 |
+| A resumed job | None |
+| One transfer, with a restart of either end after a third | Under 1.15 |
+
+On nine real peers a million premises, 38.5 MB, were acknowledged 7.7 s after their check. The link needs 6.2.
+
+**What the simulator found.** A proved job is buried as soon as its turn leaves nothing to wait for. A piece that was read for another peer in that same turn was forgotten with it, and read again without end. Three seeds of 1,600 showed it.
+A test then showed that every restarted peer parsed the file, since its disk might have held a search.
+
+**Not built.**
+
+- The legend is last in the file, and so travels last. But nothing starts on the pieces before it, and an acknowledgement needs them all. Ten million premises are 391 MB, so 63 s on one link.
+- A client still uploads the whole file, and begins again if that breaks off. The same manifest would serve: ask a peer which pieces it has, and send it the rest.
+- A task still carries its own part of the graph, where it could [name pieces](no-planner.md).

@@ -52,7 +52,7 @@ gridwise bench table.csv --local-fleet 3x10 --shaped --gap 0.01% --time-limit 14
 Before, each successor began at the first bookmark and died soon after, so the job hardly moved. Now deaths cost it little. **But no round of areas ended in any run, so the target of 0.01% in 150 s was missed, with or without deaths.**
 Most of the time went to rounds of windows, which left over half of the threads idle. The job was acknowledged after 15 s.
 
-**A takeover by mistake.** With no death, the deputy took over after 28 s, just as the first large tree was offered. The likely cause is that the planner's protocol thread stood still to verify it. Both planners then logged rounds until the end.
+**A takeover by mistake.** With no death, the deputy took over after 28 s, just as the first large tree was offered. The likely cause is that the planner's protocol thread stood still to verify it. Both planners then logged rounds until the end. It is [fixed](bugs/a-deputy-took-over-from-a-live-planner.md).
 
 **A wrong guess.** At first a deputy was appointed by the helpers that the presolve is told of. With 7 GiB a peer that is none, though areas are posted all the same. No deputy came, and a death cost 17 s until the last round had been replayed, on crowded cores.
 
@@ -61,11 +61,10 @@ Most of the time went to rounds of windows, which left over half of the threads 
 Every keeper parsed every file, to verify its trees: 15 of 30 peers, at 1.75 GB each for a million premises. A keeper that lacks the file already took trees on the sender's word, once two sites had stored it.
 Now a keeper of a large job does so too, unless it is a gateway. The planner and the gateways still verify every tree, and so does a peer that lists its edges. Nothing prunes with a tree that it has not verified.
 
-The cost: a client that asks such a peer for the edges waits for its parse.
+The cost: a client that asks such a peer for the edges waits for its parse. [Later](large-jobs.md) the gateways stopped parsing too.
 
 ## What is left
 
-- Trees are verified on the protocol's thread, which should move to another.
 - The deputy is in the planner's site. If the whole site dies, a gateway abroad starts from the last draft that crossed.
 - A bookmark leaves out the rehearsals' state and the hard areas' checkpoints, so a deputy that follows one posts other windows than its planner. It finds the outputs of areas, and repeats the rehearsals since the bookmark.
 - If a presolver's steps depended on outputs alone, each site could have a deputy that cuts its own tasks. Only names and outputs would then cross.

@@ -17,7 +17,7 @@
 
 Two predictors for the upper end, one for junctions and one for sites, saved 1 to 2 more, and were left out. An output now lists only the parents that changed.
 
-**A wrong guess** was that a general compressor would halve the rows. It saves 4%. Costs are noise, so what is left can only be saved by [not sending them again](block-store.md#the-manifest-which-is-not-built).
+**A wrong guess** was that a general compressor would halve the rows. It saves 4%. Costs are noise, so what is left can only be saved by [not sending them again](no-planner.md).
 
 ## Other messages
 

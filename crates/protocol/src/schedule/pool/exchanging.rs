@@ -224,9 +224,11 @@ impl Pool {
             let helpers = self.helpers_of(id);
             self.exchange.dispatches.entry(id).and_modify(|it| it.threads = helpers);
             while !rests
-                && !jobs.get(id).is_some_and(|job| has_machine_to_itself(job, helpers, out))
                 && !self.workers.stands_by_for(id)
                 && let Some(task) = self.exchange.dispatches[&id].next_for_own_thread(out)
+                // Short ones with large blocks are best run where those are.
+                && (task.guess().is_none()
+                    || !jobs.get(id).is_some_and(|job| has_machine_to_itself(job, helpers, out)))
                 && self.make_room_for_task(id, is_queue_served, jobs, out)
                 && let Some(job) = jobs.wake(id)
             {

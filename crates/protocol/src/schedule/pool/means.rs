@@ -87,7 +87,7 @@ impl Pool {
 }
 
 /// The whole fleet waits for the steps between a large job's batches, and its graph may fill the memory. So with that many
-/// helpers none of its tasks runs beside it.
+/// helpers none of its long tasks runs beside it.
 pub fn has_machine_to_itself(job: &Job, helpers: usize, out: &Outbox) -> bool {
     job.fit.is_large() && helpers >= HELPERS_PER_OWN_THREAD * out.config().threads
 }
