@@ -55,7 +55,7 @@ The median takes 0.15 s, and the 90th percentile 1.3. **The tail is a cliff at a
 
 ## What is left
 
-[A later look](streets.md) found what these areas have in common, and made them three to five times as quick.
+[A later look](streets.md) found what these areas have in common, and made them two to four times as quick.
 
 - These areas are still not proved quickly. Nearly all their doubt is one place of 60,000 to 140,000 rows, and a pass over it takes 3 to 7 s. The cells and trials of [that branch](hard-places.md) are the lead.
 - On two threads, an area of 20,600 showed 0.095% after 15 s, 0.041% after 26 and 0.028% after 60. Its shown bound did not rise after 26 s, and only its tree gained.

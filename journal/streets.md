@@ -61,6 +61,17 @@ With 7 kernels are a fifth larger. Yet nine areas were proved in 0.9 of the time
 
 A first tree ends 0.5 to 1.5% above the optimum, and not 1.6 to 3.1%. Either takes 5 microseconds a premise.
 
+Whole solves side by side, of 0f3d04a4 and 6db540a8:
+
+| Processor seconds to 0.1% | Before | After |
+|---|---|---|
+| `area-18000` and `area-31000` | 7.6 and 12.6 | 4.1 and 5.0 |
+| Dense areas of 13,020, 15,131 and 22,707 premises | Over 20, 8.9 and 19.8 | 4.4, 3.9 and 7.6 |
+| An invented town of 5,693 | 0.88 | 0.47 |
+| 10,587 of Leipzig, and 20,782 of Utrecht | 2.0 and 2.0 | 1.4 and 1.6 |
+
+Thirteen other maps, with a reach or of `country` and `fibre`, were proved in 0.93 of the time. The worst were `G105`, at 1.11, and `drops-moderate`, at 1.05. Nothing was timed on many threads.
+
 ## What lost
 
 None of these was committed.
