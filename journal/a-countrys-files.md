@@ -8,7 +8,79 @@ Once a country is solved area by area, its files take longer than its proof. The
 With 32 cores, processor time hardly matters: 40 s a million is 12 s for the country. What counts is the work on one thread, which may be 4 s a million at most. So the profiles here are timelines, made from `perf script`: for each half second, how many
 threads were busy, and in what. The map is an invented country of a million premises and 462 exchanges. Its answer is a forest of shortest paths, with 3.3 million edges.
 
-## The plan
+## Ten million premises
+
+FIGURES
+
+## The instance in pieces
+
+[The reference](../docs/reference/pieces.md) has the layout. A million premises took 467 MB of text, and take 38 MB.
+
+**The numbers stay.** The first design numbered the vertices along a Hilbert curve, so that a piece would be one range of them. But a recipe, a stretch and a variant all rest on the order in which an import makes its edges,
+and the same map would then have had two numberings. Instead each piece lists its edges and vertices by their numbers in the whole, as runs. So a file in pieces is the very instance that its text is, and a test holds every number and every row of the two against each other.
+The price is that the solver gains no locality from the curve, and that a variant which deletes an edge changes nearly every block.
+
+**It is still one string of bytes.** Whatever takes a file tells the two forms by their first bytes, so the fleet, saved runs and Python needed no change. The graph's blocks come first, and the instance's hash is the manifest's. So the front of the file can be solved and checked by itself.
+The whole file is still read into memory, packed, which is 38 bytes a premise.
+
+**Columns.** `packing` predicts an edge from the places of its ends, and a solver is to read no places. So the graph has columns of its own: LEB128, with first, second and later bytes in three streams of zstd. They are simple enough for the checker to have its own reader.
+The legend stays JSON, in `packing`'s form. It has twenty kinds of entry, and parsing them is a thirtieth of a plan's work.
+
+**A tiny file could ask for gigabytes.** The first readers made room for the edges that the manifest claimed. A test with an independent encoder made 258 bytes take 9 GB. A block may now have 4,096 edges a byte, and must be there.
+
+### Reading was the lesser part
+
+With the text gone, the solver had a million's graph after 0.3 s, but began only after 2.1. The rest was the model: two spanning forests by Kruskal, which takes the edges by cost and so misses the cache at each, a search for the map's radius, and two lists of neighbours.
+For large graphs the forests are now Borůvka's, on all threads and in the order of memory (`steiner/format/large.rs`). It is the same forest, since ties go by the edges' numbers. The radius only matters above some height, and the forest's diameter nearly always shows that it is lower.
+These were built together: a million begin after 0.9 s on four cores, and ten million after 7 s on 32. What is left is mostly on one thread: peeling the forests, and finding the vertices that can serve every terminal.
+
+Memory hardly fell below 0.8 GB a million. The file's graph and the model's each list every edge three times. Areas never ask for the model's neighbours, but making those lazy would put a test into the solver's hottest call.
+
+## A plan by districts
+
+A *district* is the trees whose exchanges lie in one piece, with all that free edges join to them, since a plan moves its routes onto those. One pass finds the answer's edges and joins the districts, with no graph in memory.
+A second goes along the curve, parses each piece once, and hands each stretch to the districts that it touches. Whoever brings a district its last share makes a small instance of it, which the unchanged code draws.
+
+| Choice | Why not the other |
+|---|---|
+| Pieces are pushed to districts | A district that fetched its pieces would parse each of them about five times |
+| A district is numbered afresh | With the file's numbers, each look at a place is a binary search |
+| Rows are packed in memory, and written afterwards | A GeoPackage's columns and their types are known only at the end, and GeoJSON begins with a seal of all its rows. Writing as they come would also make their order depend on the pieces |
+| They are keyed by their first edge | They then come out in the order of the whole, and the rows are those of the text's plan |
+
+The cost is four passes that unpack the rows again: 57 processor seconds a million, against 51 for the whole. Memory fell from 2.5 GB to 0.94 on four threads.
+A fifth of that was the system's allocator, which lets each thread keep the largest arrays that it has had. A fixed threshold for mapping took 912 MB to 768.
+
+A plan is still drawn whole if it has phases, rings, forced routes or no exchange. Free duct that joins all trees makes one district of them. So do fees in a city, since only the legend says which drops cost no more than their fee.
+
+## The import
+
+The first run of ten million took 86 to 98 s, though its 800 processor seconds are 25 s of 32 cores. For 32 to 36 s at most two threads were busy.
+
+| Stage | Seconds | Threads busy | Mended by |
+|---|---|---|---|
+| Reading the sites | 14 | 9 | Checks that find nothing run on all threads, and only a fault is listed in order |
+| Reading the roads | 10 | 6 | Nothing yet |
+| Joining them | 15 | 4 | Equal positions are found by sorting, and ends that are near nothing are passed over |
+| Finding the drops | 18 | 22 | Nothing yet |
+| Numbering the edges | 19 | 3 | Batches of 16 sites or streets are priced on any thread, with numbers of their own that one thread then shifts |
+| The legend | 4 | 3 | See below |
+| The rule, and writing | 6 | 13 | |
+
+The file is the same, byte for byte. Before that run, the shortest routes of `--max-route` had taken 3.2 s a million on one thread. Now each exchange searches by itself, in steps, and goes on only where it has shortened a route.
+A wrong guess was to build the legend in place, to spare a copy. Rotating it took 4 s, and the peak was elsewhere.
+
+## What stands in the way
+
+- **An import's memory.** The design was to work piece by piece from the search for drops onward, and only the writing does. The rules, the rims and every variant change a whole draft, which holds each site, edge and entry unpacked.
+  The table of ten million sites alone peaks at 6.4 GB, before any road is read. To reach 8 GB, rows must become sites as they are read, sites and stretches must be packed as they are made, and the rules must work on bare columns.
+- **`what-if`** imports the map again, so it cannot be much quicker than an import. Other prices need no new drops unless a road is forbidden, and could be put straight into the blocks of costs. With `--start` it also draws the old plan whole.
+- **`--existing`** takes 15.8 processor seconds on Prince Edward Island, and a plain import 2.9. About 5 are the cables' attributes, which are parsed a dozen times, 4 the search for drops, and 2 each joining and linking. So parsing once would leave a ratio of four.
+- **The page** still fetches a whole plan. Each request for one starts a process that reads the file and builds its model, so no view can come in 0.3 s. It needs tiles that are made once for each tree, and the packed rows are where to cut them.
+
+## Before pieces
+
+### The plan
 
 Single runs of `plan --gpkg --bill` on four cores of a busy machine. Every version wrote the same rows, and the last two the same bytes.
 
@@ -28,7 +100,7 @@ The second row's changes were built together, so their gains come from the profi
 Making each pass parallel was the first idea. But they carry values from parent to child, and the misses would have stayed. Instead `plan/parts.rs` parts the laid edges by exchange, and the unchanged code draws each part on one thread, where it fits the cache.
 Only the rows are kept, so the nodes, chains and ends of the whole country never exist at once. Trees that a forced route joins are one part. A plan in phases, or with one exchange or none, is still drawn whole.
 
-## The import
+### The import
 
 | Version | Processor | On the main thread | Of that, first touches of memory | GB |
 |---|---|---|---|---|
@@ -44,12 +116,12 @@ The file is the same, byte for byte. No single step was more than a tenth, so th
 
 A wrong guess was that the search for drops mattered most. It is 40% of the processor time, but was parallel already.
 
-### Existing cable
+#### Existing cable
 
 Prince Edward Island took 1.2 s, and 7.5 s with its own plan as `--existing`. The plan has three times as many features as the map has roads. 2.5 s went on serial passes that each parsed every cable's attributes again, and 1.3 s on links between cable and roads. Both now use all threads.
 That was not enough. The ratio is still about five, since the features are still parsed a dozen times, and joining the lines is serial. Parsing each once is the next step.
 
-## Where it stands
+### Where that left it
 
 Three runs of each, in turn, on four cores of a busy machine. The new build has no link-time optimisation, and 0.5 has.
 
@@ -61,20 +133,4 @@ Three runs of each, in turn, on four cores of a busy machine. The new build has 
 | The same with its plan as `--existing` | 6.1, 7.2, 7.3 | 0.63 | 4.1, 4.7, 4.9 | 0.55 |
 | The GeoPackage of 6,000 premises | 0.19, 0.22, 0.23 | 0.11 | 0.17, 0.17, 0.18 | 0.10 |
 
-On four cores the import's gain in time is within the noise, since what was taken off one thread is little beside the search for drops. **Ten million premises have not been run, and nothing has on 32 cores.**
-By the serial shares above, each would take about a minute there, with 19 and 22 GB. Of the plan's serial time, most is now the reading of the instance and the check of the answer.
-
-## Pieces
-
-Memory misses its aim by far, and no tuning will mend that: the text of ten million premises is 5 GB by itself, and the rows of their plan about 9. The instance must be stored in pieces by place. This is the design, and none of it is built.
-
-- **One path.** A container begins with a magic and a format number that 0.5 refuses. Its manifest names each block by its BLAKE3, and is the job's file on a fleet, so job ids and verdicts keep their form.
-- **A piece is fixed at import,** as a range of a space-filling curve with about 50,000 premises. Vertices are numbered along that curve, so a piece is one range of them. An area moves with the incumbent, and names the pieces that it overlaps.
-- **Each piece has two blocks.** The graph's has its edges, also those to other pieces, its roles and its prizes, in `packing`'s columns and with costs that are final. The legend's has its sites, stretches and bends, by edge numbers within the piece, and is sent last.
-  The legend is 43% of today's text, and the coordinates 22%.
-- **A plan** is then drawn as `parts.rs` does it now, but for a few exchanges at a time, from only their pieces. `pages.rs` already takes rows as they come. What stands in the way is that `Plan` holds its rows: the columns' types, the seal, the bill and the outliers
-  each pass over all of them. Each is a sum or a union, so each part can bring its own, and the schema can be written last, as the file's head already is.
-- **An import** can work by pieces from the search for drops onward, since no drop is longer than `--longest-drop`. Joining the roads and finding the islands need the whole, which is a third of today's memory.
-
-Until then a file may be 16 GiB on one machine, where it is only ever in one buffer. A file of 4.5 GB was solved, drawn and checked with its certificate, and `solve` then held its text three times at the peak. A fleet's limit stays at 4 GiB.
-Thirty million premises also pass the limits on vertices and edges, which were not raised.
+Memory missed its aim by far, and no tuning could mend that: the text of ten million premises is 5 GB by itself, and the rows of their plan about 9.
