@@ -10,7 +10,31 @@ threads were busy, and in what. The map is an invented country of a million prem
 
 ## Ten million premises
 
-FIGURES
+An invented country, on 32 idle cores, with no link-time optimisation. The answer is a first plan with no rule. Every run is listed, and some were under `perf`.
+The limit is the processor time over 32, which no overlap of today's work could beat. The disk is no limit: it took 2 GB a second, and the GeoPackage has 5.8.
+
+| | Aim | First run | Now, seconds | GB | Limit, seconds |
+|---|---|---|---|---|---|
+| `import` | 60 s, 8 GB | 98 s, 15.5 GB | 61 and 72 | 14.8 to 15.2 | 26 |
+| With `--max-route 20000 --too-far serve` | The same | 86 s, 15.6 GB | 60 | 16.0 | 27 |
+| `plan --gpkg --bill` | 60 s, 4 GB | 47 s, 6.4 GB | 43, 44 and 46 | 5.1 to 5.4 | 26 |
+| `what-if --tariff`, with no solve and no start | 30 s | 67 s, 20.5 GB | 52 | 20.0 | 25 |
+| `check`, with no certificate | | 15 s, 6.1 GB | 14 | 6.2 | 2 |
+
+The slowest import of each series was its first, with two to three times as much time in the kernel. The file has 382 MB: 178 of graph, which is all that a solver needs, 119 of places and 82 of legend. With the rule it has 491.
+
+| Where the time goes now | Seconds | Threads busy | Why no more |
+|---|---|---|---|
+| Import: reading the sites | 10 | 8 | One thread finds the sheet's records |
+| Reading the roads | 8 | 7 | One thread takes them in order, and drops those that are drawn twice |
+| Joining them | 10 | 7 | One thread numbers the nodes, cuts the lines and follows the chains |
+| Finding the drops | 22 | 25 | It is most of the work. Threads wait at the end of each batch |
+| Numbering the edges | 7 | 7 | One thread touches the fresh memory |
+| The legend, and writing | 4 | 12 | |
+| Plan: reading the answer | 4 | 1 | It is 693 MB of JSON |
+| Dividing and drawing | 12 | 31 | It is at the limit, and has no tail. Memory peaks here, with 32 districts in hand, and is about 3 GB after it |
+| The bill, the seal and the report | 15 | 17 | Each slab is a barrier, and one thread adds the sites to the bill |
+| The GeoPackage | 13 | 12 | One thread writes the pages, and then syncs them |
 
 ## The instance in pieces
 
@@ -49,7 +73,7 @@ A second goes along the curve, parses each piece once, and hands each stretch to
 | They are keyed by their first edge | They then come out in the order of the whole, and the rows are those of the text's plan |
 
 The cost is four passes that unpack the rows again: 57 processor seconds a million, against 51 for the whole. Memory fell from 2.5 GB to 0.94 on four threads.
-A fifth of that was the system's allocator, which lets each thread keep the largest arrays that it has had. A fixed threshold for mapping took 912 MB to 768.
+A fifth of that was the system's allocator, which lets each thread keep the largest arrays that it has had. A fixed threshold for mapping took 912 MB to 768, and the peak of ten million from 6.4 GB to 5.4.
 
 A plan is still drawn whole if it has phases, rings, forced routes or no exchange. Free duct that joins all trees makes one district of them. So do fees in a city, since only the legend says which drops cost no more than their fee.
 
@@ -57,7 +81,7 @@ A plan is still drawn whole if it has phases, rings, forced routes or no exchang
 
 The first run of ten million took 86 to 98 s, though its 800 processor seconds are 25 s of 32 cores. For 32 to 36 s at most two threads were busy.
 
-| Stage | Seconds | Threads busy | Mended by |
+| Stage, in that run | Seconds | Threads busy | Mended by |
 |---|---|---|---|
 | Reading the sites | 14 | 9 | Checks that find nothing run on all threads, and only a fault is listed in order |
 | Reading the roads | 10 | 6 | Nothing yet |
