@@ -625,6 +625,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A KML's hidden folder was read with no word of that](a-kmls-hidden-folder-was-read-unsaid.md) | Fixed |
 | [A large city showed no tree](a-large-city-showed-no-tree.md) | Fixed |
 | [A large machine that only helped served one planner for good](a-large-helper-served-one-planner-for-good.md) | Fixed |
+| [A large job that had ended kept a peer from being ready](a-large-job-that-had-ended-kept-a-peer-from-being-ready.md) | Fixed |
 | [One finely drawn outline kept `import` busy for minutes](a-large-outline-took-minutes.md) | Fixed |
 | [A large submission was sent to one peer after another](a-large-submission-went-to-every-peer.md) | Fixed |
 | [A KML's late declaration crashed the import](a-late-declaration-crashed-the-import.md) | Fixed |

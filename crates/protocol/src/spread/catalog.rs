@@ -176,7 +176,10 @@ impl Catalog {
             job.hints.ended_at = None;
             entry.next_ask = out.now() + out.timing.moment();
             match job.fit.is_large() {
-                true => job.tree.fetch(theirs, from, out),
+                true => {
+                    job.take_bound_of(theirs);
+                    job.tree.fetch(theirs, from, out);
+                }
                 false => out.send(from, Body::WantVerdict(job.id)),
             }
         }
