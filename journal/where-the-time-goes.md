@@ -1,5 +1,7 @@
 # Where the time goes
 
+Two runs on 900 cores, each with its limit, its phases and its tail. [What stands in the way](#what-stands-in-the-way) is at the end.
+
 **The questions.** On 32 cores the quarter's 40 jobs share four machines' worth of cores with the client and the links, and a country has one machine's memory. So only separate machines can say:
 
 1. What part of a quarter's time on 900 cores is the upload, the links, the placing of jobs, the slowest map and the acknowledgement?
@@ -132,3 +134,60 @@ And in their own site there is no idle machine before that.
 ## The second run
 
 **The questions.** Since the first run areas have been rewritten, and a large file travels in pieces. Does the fleet now bound ten million premises, what does it wait for, and what does its planner's death cost? And what is left of a quarter's tail?
+
+The build is 691a06b7 with the changes above, and with the placement that was not kept. The method and the quarter's seeds are the same. **The machines were not:** some lacked AVX-512, the client's among them, and the small solve took 0.41 to 1.36 s.
+So the two runs cannot show a gain of a tenth.
+
+### A quarter
+
+**It took 18.4, 15.8 and 15.5 s, against a limit of 3.9 and a target of 10.** All 120 trees passed `check`.
+
+| Jobs done: half, 90%, last | First seed | Second | Third |
+|---|---|---|---|
+| Uploaded and checked | 2.0, 2.8, 3.6 | 1.5, 2.3, 2.8 | 1.6, 2.1, 2.3 |
+| The job is acknowledged | 3.7, 6.5, **8.5** | 3.2, 5.4, **7.6** | 3.9, 6.1, **7.4** |
+| All files are on a machine's disk, by machines | 8.6, 9.6, 13.0 | 7.7, 8.4, 13.7 | 7.9, 9.0, 12.9 |
+| A solver has begun | 2.3, 3.6, 4.7 | 2.2, 3.1, 4.0 | 2.5, 3.6, 5.0 |
+| Tasks | 3.2, 8.4, 10.4 | 2.9, 8.1, 9.2 | 3.3, 7.8, 9.0 |
+| The optimum is acknowledged | 4.6, 10.3, **18.3** | 4.8, 9.9, **15.7** | 5.2, 9.2, **15.4** |
+| A read, by `status`: typical, slowest 1% | 0.20, 0.59 | 0.20, 0.46 | 0.20, 0.91 |
+| Until the 90%: computing, sending, on disk | 8.2, 2.2, 1.5% | 7.2, 2.1, 1.5% | 7.0, 2.2, 1.6% |
+| Waiting: for a file, beside work, with no work | 1.4, 8.8, 78% | 2.0, 8.0, 79% | 2.4, 7.8, 79% |
+| The last map: its seconds, and its cores | `lauf-reach200`: 15.7, 3.3 | `drops-demanding`: 12.9, 5.2 | `drops-demanding`: 11.8, 4.8 |
+
+`drops-demanding` now keeps 4.8 to 5.2 cores busy, for 4.1 to 4.4, and took 10.5 to 12.9 s for 11.3 to 14.6. But everything before the solver was slower: the last check ended up to 1.3 s later.
+`lauf-reach200` had taken 6.2 s in the first run, on the same file but for its import. The links carried 80 to 93 Mbit/s from the third second on, also on the fresh fleet.
+
+### Countries
+
+**Ten million premises are now taken, and were 8.8% open after 295 s. The target is 0.01%.** That bound was there when the job was acknowledged, and never moved. The file had been used for tuning. No tree of these two was checked.
+
+The limit is the links' again: 31 s for the 392 MB of ten million, and 6.3 s for the 78 MB of two. One machine needs about 700 core-seconds a million to reach 0.1%, which is 8 s here for ten.
+
+| Seconds from the command | Two million, stopped at 75 s | Ten million, stopped at 295 s |
+|---|---|---|
+| Uploaded, checked, and its solver has begun | 1.3, 5.1, 5.2 | 7.3, 22.6, 22.8 |
+| The job is acknowledged, and a first gap is shown | **29**, 6.5% | **158**, 8.8% |
+| The file is on a disk: half, 90% and all machines | 38, 41, 45 | 210, 240, 291 |
+| Tasks, and one's seconds: typical, slowest 1%, longest | 2,091: 0.03, 6.9, **46** | 13,987: 0.05, 21, **83** |
+| A machine's last task ends: half, 90%, last | 15, 32, still running | Still running |
+| Computing, sending, on disk | 2.9, 0.4, 0.1% | 8.0, 0.6, 0.2% |
+| Waiting: beside work, and with no work | 4.7, **92%** | 10.7, **80%** |
+| MB between sites, and against two copies | 188, 1.2 times | 1,751, 2.2 times |
+| The planner's peak memory | 7.7 GB | 19 GB |
+
+- **The round waits for its last areas.** Of two million, no task began after 26 s, and from 40 s on two were running. Of ten million, 19 tasks began between 135 and 195 s, while the running ones fell from 17 to 7. The bound waits for all of them.
+- **The acknowledgement takes five times its limit.** From 45 to 155 s the first site sent 57 to 109 Mbit/s, which is three copies of the file. Its tasks' blocks share the links with it, and the traces do not tell them apart.
+- **The planner lost power at 208 s.** Its deputy claimed the job 1.5 s later, and 2,400 tasks began in the next 15 s, which is about the number of areas. The round had not ended 85 s later.
+  Two more machines began to presolve, in 16 and 20 GB, and one peer ran short of memory and restarted its workers.
+- Half of the machines peaked under 0.9 GB, counting the quarters before.
+
+## What stands in the way
+
+| Of | What | The measurement |
+|---|---|---|
+| A quarter in 10 s | One LP cannot leave its machine, [since its steps must meet](root-threads.md) | `drops-demanding` takes 50 to 65 core-seconds on these machines. That is 6 to 8 s on eight cores with nothing serial, and it begins at 1.6 to 3.6 s. It needs less work, more than it needs more sharing |
+| | Luck on maps with a reach | One map takes 5.7 to 11.9 s by its seed. Its standby begins 5 s late or more, and never won |
+| Its acknowledgement in 7 s | The client's check comes first, and then the links are full | Nothing leaves for 0.7 to 1.3 s. Then 57 MB or so leave for the 47 of the files, at 90 Mbit/s |
+| A country in 5 minutes | The longest area of a round, and a bound that waits for it | Tasks of 46 and 83 s, beside 80 to 92% of the threads with no work |
+| Its acknowledgement | The links carry three copies' worth before it | 158 s, for a limit of 31 |
