@@ -2,7 +2,9 @@
 
 use crate::forest::{join, leader};
 use crate::map::Map;
-use crate::tuning::{GAIN_OF_THREADS, LEAST_DENSITY, MOST_SITES, SITES_PER_GROWTH, SMALL_AREA};
+use crate::tuning::{
+    GAIN_OF_THREADS, LEAST_DENSITY, MOST_SITES, SITES_PER_GROWTH, SMALL_AREA, STUBBORN_GROWTH,
+};
 use crate::watershed::{Area, Watershed};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -68,6 +70,11 @@ impl Room {
     pub fn new(map: &Map, watershed: &Watershed, most_sites: usize) -> Self {
         let limit = |sites: usize| (sites + sites / SITES_PER_GROWTH).max(SMALL_AREA).min(most_sites);
         Self(sites(map, watershed).into_iter().map(|own| [own, limit(own)]).collect())
+    }
+
+    /// For borders that will not settle. They are worse than an area that holds up a round.
+    pub fn widen(&mut self, most_sites: usize) {
+        self.0.iter_mut().for_each(|[_, limit]| *limit = MOST_SITES[1].min(most_sites * STUBBORN_GROWTH));
     }
 
     /// The pairs of areas that should merge, of those between which moves would gain so much. The greatest gains go first.

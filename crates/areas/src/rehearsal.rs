@@ -9,7 +9,9 @@ use crate::moves;
 use crate::round::Outputs;
 use crate::subtours::distinct;
 use crate::task::{self, Order, Solved};
-use crate::tuning::{JOINT_HOPS, PRICED_ROUNDS, QUIET_ROUNDS, SPOT_HOPS, STRIP_HOPS, WINDOW_TIME};
+use crate::tuning::{
+    JOINT_HOPS, PRICED_ROUNDS, QUIET_ROUNDS, SPOT_HOPS, STRIP_HOPS, STUBBORN_ROUNDS, WINDOW_TIME,
+};
 use crate::watershed::Area;
 use crate::window::Window;
 use rayon::prelude::*;
@@ -67,7 +69,14 @@ impl Rehearsal {
 
     fn is_over(&self) -> bool {
         let is_small = |last: &[Cost; QUIET_ROUNDS]| last.iter().all(|&gain| gain < self.terms.tolerance);
-        self.temptations.last_chunk().is_some_and(is_small) || Instant::now() >= self.terms.until
+        let mut least =
+            self.temptations.rchunks_exact(STUBBORN_ROUNDS).map(|rounds| rounds.iter().min().copied());
+        let has_stalled =
+            least.next().flatten().zip(least.next().flatten()).is_some_and(|(now, before)| now > before / 2);
+        // With no tolerance the areas are all closed, and have nothing better to do.
+        has_stalled && self.terms.tolerance > 0
+            || self.temptations.last_chunk().is_some_and(is_small)
+            || Instant::now() >= self.terms.until
     }
 
     /// The next round's tasks. There are none once no window has anything left to find.
@@ -148,7 +157,11 @@ impl Rehearsal {
         division.merge(&Vec::from_iter(lasting.iter().filter_map(|conflict| division.sides(conflict))));
         if self.temptations.len() >= PRICED_ROUNDS {
             let room = || Room::new(&division.map, &division.watershed, self.terms.most_sites);
-            let pairs = self.room.get_or_insert_with(room).tempting_borders(division.temptations());
+            let room = self.room.get_or_insert_with(room);
+            if self.temptations.len() == STUBBORN_ROUNDS {
+                room.widen(self.terms.most_sites);
+            }
+            let pairs = room.tempting_borders(division.temptations());
             division.merge(&pairs);
         }
         tracing::debug!(cost = division.forest.cost(), tempted, "learnt");

@@ -56,6 +56,9 @@ pub const WORK_PER_OFFER: u32 = 8;
 pub const LEAST_OFFER_GAP: Duration = Duration::from_secs(2);
 /// A border that still has moves after so many rounds of windows is cheaper to give up than to price.
 pub const PRICED_ROUNDS: usize = 4;
+/// After so many it goes though its area gets so many times too large. Rehearsals that do not halve their gains in so many end.
+pub const STUBBORN_ROUNDS: usize = 8;
+pub const STUBBORN_GROWTH: usize = 4;
 /// Streets round the latest changes, round all changes, and round a border or a conflict in the true problem.
 pub const SPOT_HOPS: usize = 3;
 pub const STRIP_HOPS: usize = 9;
