@@ -30,6 +30,10 @@ On `scorched` that made the first bound no better (a loss of 0.18% for 0.11% on 
 **Merging slow borders snowballs.** With only the general limit on an area's size, the capital swallowed its neighbours until it had 230,000 sites, and the first round took 41 s for 27. An area may now grow by a quarter in one rehearsal, or to 20,000 sites.
 With a reach, where wide meshes of idle streets take hundreds of rounds to price, that turned 0.4% after 60 s into a proof after 42 (300,000 premises).
 
+**No size is right for a city.** On 32 cores an area of 186,000 sites took 47 s on 17 threads, while areas of 25,000 came four times as near their optima in 15 s on two. Threads gain the solver about a factor of two or three.
+So we limited areas to 60,000 sites there. But a border through a city's core then had the same moves after 40 rounds of windows as after 10, and held the next round up for over 37 s.
+Now a border that still has moves after eight rounds goes, even if the area gets four times too large. That rehearsal takes 7 s. The first round keeps its small areas, at a loss of 0.11% for 0.04%.
+
 **When to stop rehearsing.** What a round's moves would gain at the present prices is a third to a half of what the bound then loses. It falls for about seven rounds on a sketch, and then rises again, as districts begin to change sides.
 So rehearsals end when that gain is small beside the areas' own gaps, and before the first round, at 0.02% of the cost.
 
@@ -59,4 +63,5 @@ So a map is divided from 500,000 sites. No real map of that size was at hand.
 | Windows with no barrier between their rounds | Not built. Short time limits for windows, and merging the slow borders, took away most of the wait |
 | Provinces with planners of their own | Not built. Once the windows stopped crawling, the planner's own share of a round was 0.06 s a million |
 | Prices from distances, with no windows | On paper, they need a cost for each direction of an edge, which no file can state |
+| Giving large areas a gap of 0.15% in the first round, so that they stop at once | Dense ones stopped no sooner. Easy ones stopped short of a proof that was a second away |
 | A first round of only the small areas, so that cities start at good prices | Not tried. It would add a quarter to the time of the first bound |
