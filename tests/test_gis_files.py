@@ -40,7 +40,7 @@ def test_two_quarters_are_planned_and_compared(tmp_path, kind, system):
         sites = write(tmp_path / f"sites{quarter}.{kind}", system, places[:count], id=list("abc")[:count])
         instance = tmp_path / f"q{quarter}.stp"
         gridwise(
-            "import",
+            "import", "--dig=all",
             "--roads",
             roads,
             "--sites",
