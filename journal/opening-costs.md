@@ -8,20 +8,17 @@ A planner who has a list of candidate plots needs the solver to choose.
 ## The design
 
 A candidate's root is a vertex of its own, its *gate*, and one edge from there to the candidate bears the `opening_cost` (`maps/src/model/openings.rs`). The instance is then an ordinary one.
-The solver, the checker, the formats and the fleet know nothing of it, so the choice is proved as any plan is. A `required` candidate stays a root, and its gate is a terminal.
+The solver, the checker, the formats and the fleet know nothing of it, so the choice is proved as any plan is. A `required` candidate stays a root, and its gate is a terminal. Any other has only its shortest drop.
 
 A plan takes the gates' edges out before it draws anything, and treats the cost as the exchange's fee. So the bill, the shares, the phases, `compare` and `curve` all count it by the code that they had for connections.
 The test holds 25 random streets against a plan for each set of their candidates.
 
 ## What lost
 
-These were reasoned through, and not built.
-
 | Option | Why not |
 |---|---|
 | The cost on each of the exchange's drops, as a site's fee is | An exchange that uses two drops would pay twice |
-| One fixed drop for a candidate | The nearest road may be a scrap, and a cost of 0 would give another optimum than none |
-| To keep cable out of a closed candidate's plot | That needs an arc with a direction. With edges of cost *a* from the gate and *b* to each road, one drop and two must both cost the opening, so *b* is 0. Two drops of a closed candidate are therefore a way through it, at their full price, and each answer says so |
+| Several drops for a candidate | Built first. Two drops of a closed one were [a way through its plot](bugs/a-closed-exchange-lends-its-drops.md). To stop that needs an arc with a direction: with edges of cost *a* from the gate and *b* to each road, one drop and two must both cost the opening, so *b* is 0 |
 | The opening as a cable of no length | Every sum would have come for free, but a line of no length is invalid in a GIS |
 
 ## What it does not do

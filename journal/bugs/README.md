@@ -28,6 +28,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A cable that two earlier plans held no longer served the site at its end](a-cable-in-two-plans-lost-its-last-site.md) | Fixed |
 | [A rate card that labels a few rows had those off](a-cards-few-labels-turned-their-rows-off.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
+| [A candidate exchange that stays closed lends its drops as a shortcut](a-closed-exchange-lends-its-drops.md) | Fixed |
 | [`--built 1` freed cable with `abandoned=1`](a-code-for-built-freed-abandoned-cable.md) | Fixed |
 | [A column that was added to a published schema was not asked about](a-column-added-to-a-schema-is-not-asked-about.md) | Fixed |
 | [A comparison did not add up](a-comparison-did-not-add-up.md) | Fixed |

@@ -51,6 +51,26 @@ fn an_exchange_opens_only_if_that_pays() {
     Town { max_route: Some(500.0), ..costing(50.0, 800.0) }.plan().assert_costs(1050.0);
 }
 
+/// The candidate stands 10 m from one of two streets, and 30 from the other. They meet only 550 m away.
+#[test]
+fn a_closed_exchange_is_no_shortcut() {
+    let (south, north): (&[Metres], &[Metres]) = (STREET, &[[1000.0, 0.0], [1000.0, 40.0], [400.0, 40.0]]);
+    let town = |roads: &[&[Metres]], candidate: Option<Value>| {
+        let own =
+            [point([0.0, 0.0], json!({"id": "x", "source": 1})), point([10.0, 0.0], json!({"id": "a"}))];
+        let far = point([500.0, 190.0], json!({"id": "b"}));
+        let sites =
+            layer(own.into_iter().chain([far]).chain(candidate.map(|terms| point([450.0, 10.0], terms))));
+        let spur: &[Metres] = &[[500.0, 40.0], [500.0, 190.0]];
+        Town { roads: lines(&[roads, &[spur]].concat()), sites, ..Town::default() }
+    };
+    let dear = json!({"id": "c", "source": 1, "opening_cost": 100_000});
+    let without = town(&[south, north], None).plan().cost;
+    assert!(without > 1600.0);
+    town(&[south, north], Some(dear.clone())).plan().assert_costs(without);
+    assert_refused(town(&[south, &[[1000.0, 40.0], [400.0, 40.0]]], Some(dear)), "only one drop");
+}
+
 #[test]
 fn variants_phases_curves_and_later_plans_count_it_once() {
     let old = costing(50.0, 800.0).plan();
