@@ -1,7 +1,9 @@
 use crate::maps::{certificate, divided, optimum, parse, seeds, town, town_of};
 use gridwise_areas::Divisible;
 use proof::Proved;
-use search::{Cheapest, Context, Cost, Instance, Presolved, Slice, Solution};
+use search::tasks::Notice;
+use search::{Cheapest, Context, Cost, Instance, Presolved, Presolver, Slice, Solution};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use steiner::Assurance;
 
@@ -93,4 +95,33 @@ fn planners_that_die_in_turn_reach_it_and_show_no_bound_above_it() {
         assert_eq!(witness.bounds.last(), Some(&whole), "seed {seed}");
     }
     assert!(deaths > 30);
+}
+
+/// Otherwise it could not find the outputs that the fleet has kept.
+#[test]
+fn a_successor_posts_the_first_round_under_the_same_names() {
+    let posted = |planner: &mut dyn Presolver| {
+        let context = &mut Cheapest::default();
+        context.board.attend();
+        planner.run(1, context).unwrap();
+        let tasks = context.board.take_notices().into_iter().flat_map(|notice| match notice {
+            Notice::Posted(tasks) => tasks,
+            _ => Vec::new(),
+        });
+        BTreeSet::from_iter(tasks.map(|task| task.name()))
+    };
+    let mut tasks = 0;
+    for seed in seeds(20) {
+        let whole = parse(&town_of(seed, 10..25), Assurance::Verify);
+        let instance = Divisible::in_miniature(whole.clone(), whole.sites().groups.len() / 4);
+        let (mut first, mut second, context) =
+            (instance.presolver(0), instance.presolver(1), &mut Cheapest::default());
+        let mut slices = std::iter::repeat_with(|| first.run(1, context).unwrap());
+        let Some(Slice::Bookmark(place)) = slices.find(|it| !matches!(it, Slice::Paused)) else { continue };
+        second.follow(&place).unwrap();
+        let names = posted(&mut *first);
+        assert_eq!(names, posted(&mut *second), "seed {seed}");
+        tasks += names.len();
+    }
+    assert!(tasks > 50);
 }
