@@ -51,6 +51,31 @@ A profile by the second showed one thread at work for 114 s before the first tas
 | Two watersheds | 21 | 2 | The same search |
 | The sketch | 7 | 6 | |
 
+## On 32 cores
+
+An idle machine ran 0.5 and 7baeb932 in turn, on a million premises from a fresh seed, with `--time-limit 100`. Times are from the command's start.
+
+| | A gap of 0.3% | Of 0.1% | At 95 s | Processor seconds | GB |
+|---|---|---|---|---|---|
+| 0.5, whole | By 59, 59 and 58 s | Never | 0.120, 0.121 and 0.104% | 784, 831, 894 | 11.7, 12.0, 12.5 |
+| By areas | 20, 20 and 18 s | 51, 47 and 47 s | 0.008, 0.008 and 0.012% | 1,399, 1,407, 1,320 | 14.5, 15.3, 13.6 |
+
+The aims were 0.1% in 40 s, 0.01% in 100, and 8 GB. The second is met in two runs of three. No run was taken to a proof.
+
+| Ten million, one run | Ends at, s | Gap |
+|---|---|---|
+| Reading | 7 | |
+| The first plan, and its rehearsal | 32 | |
+| The first round of areas | 141 | 0.28%, of which 0.04 are the areas' own |
+| The second rehearsal | 208 | 0.17% |
+| The second round | Not by 274 | |
+
+That took 6,088 processor seconds, so 22 cores were busy, and 43 GB.
+
+**What stands in the way.** The first round loses 0.2% at the borders, where its areas leave 0.04% themselves. So 0.1% waits for a second round, which begins every changed area from nothing.
+A round then waits for its largest area, whose solver gains only two or three times from any number of threads: of the million, 15 of the 32 cores were busy on average.
+Next we would let a bound outlive a change of prices, show it as each area ends, and find a way to price a border through a city.
+
 ## Where it does not pay
 
 Real regions are easier than the invented cities, and the whole solve is quick on them. On eight threads, before the solver's gains, Utrecht's province (354,000 premises) was proved in 20 s whole and 43 divided, and its city (142,000) in 6 and 27.

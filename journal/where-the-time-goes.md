@@ -177,6 +177,7 @@ The limit is the links' again: 31 s for the 392 MB of ten million, and 6.3 s for
 | The planner's peak memory | 7.7 GB | 19 GB |
 
 - **The round waits for its last areas.** Of two million, no task began after 26 s, and from 40 s on two were running. Of ten million, 19 tasks began between 135 and 195 s, while the running ones fell from 17 to 7. The bound waits for all of them.
+- **A gap of 6 to 9% is probably that of a first round that was too short.** That build guessed a round's time from the total work over 900 threads, which left large areas a few seconds. [It now counts the largest area](towns-as-areas.md), and has not run on these machines.
 - **The acknowledgement takes five times its limit.** From 45 to 155 s the first site sent 57 to 109 Mbit/s, which is three copies of the file. Its tasks' blocks share the links with it, and the traces do not tell them apart.
 - **The planner lost power at 208 s.** Its deputy claimed the job 1.5 s later, and 2,400 tasks began in the next 15 s, which is about the number of areas. The round had not ended 85 s later.
   Two more machines began to presolve, in 16 and 20 GB, and one peer ran short of memory and restarted its workers.

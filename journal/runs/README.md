@@ -7,6 +7,8 @@ present figures, and [the journal](../README.md) has the decisions.
 |---|---|
 | [promise-checks](promise-checks.md) | Each check of the promises from recorded histories, and what failed |
 | [checks-of-0.6](checks-of-0.6.md) | The promises, the old bugs and the fuzzers, and tries to forge the rules for areas, routes and rings |
+| [second-check-of-0.6](second-check-of-0.6.md) | The same with pieces, districts and the new rings, and this round's promises under faults |
+| [ten-million-on-one-machine](ten-million-on-one-machine.md) | A country with a longest route, from its files to its plan |
 | [promise-list](promise-list.md) | The 74 promises that those checks cite, and which gives way where they conflict |
 | [scenarios-and-variants](scenarios-and-variants.md) | Every scenario once, and what variants of the known bugs found |
 | [pace-without-faults](pace-without-faults.md) | Why throughput on real graphs missed its promise: runs with no fault miss it too |
