@@ -91,12 +91,15 @@ pub struct Task {
 
 impl Task {
     /// The options and the assurance must be among the `inputs`. The name covers those, the kind and the release.
+    /// If the kind ends in `?`, the last input is a *hint*, such as a start or a time limit, which the name leaves out.
+    /// So a planner's successor finds the task's output without having the same hint.
     pub fn new(kind: &str, inputs: Vec<Block>) -> Self {
         let mut hasher = blake3::Hasher::new();
         for text in [env!("CARGO_PKG_VERSION"), kind] {
             hasher.update(&(text.len() as u64).to_le_bytes()).update(text.as_bytes());
         }
-        for input in inputs.iter().skip(is_planted(Flaw::NamesOmitAnInput).into()) {
+        let named = inputs.len().saturating_sub(kind.ends_with('?').into());
+        for input in inputs[..named].iter().skip(is_planted(Flaw::NamesOmitAnInput).into()) {
             hasher.update(&input.name().0);
         }
         Self { name: Name::of(&hasher), kind: kind.into(), inputs: inputs.into(), threads: 1, guess: None }
@@ -142,4 +145,12 @@ impl Task {
     pub fn inputs(&self) -> &[Block] {
         &self.inputs
     }
+}
+
+#[test]
+fn only_a_hint_is_no_part_of_the_name() {
+    let name = |kind, inputs: [u8; 2]| Task::new(kind, inputs.map(|it| Block::new(vec![it])).into()).name();
+    assert_eq!(name("area?", [1, 2]), name("area?", [1, 3]));
+    assert_ne!(name("area?", [1, 2]), name("area?", [2, 2]));
+    assert_ne!(name("area", [1, 2]), name("area", [1, 3]));
 }
