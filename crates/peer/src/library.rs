@@ -1,7 +1,7 @@
 //! Parsed files. Checking a submission, solving it and listing its edges share one parse, which is made only if
 //! there is the memory for it.
 
-use crate::loader::{JobSettings, Loaded};
+use crate::loader::{JobSettings, Loaded, WeakLoaded};
 use crate::memory::{MIB, Memory, Room};
 use crate::{gap_file, lock};
 use api::{ErrorKind, Upload};
@@ -30,18 +30,8 @@ struct Parsed {
     bytes: u64,
     since: Instant,
     instance: Weak<steiner::Instance>,
-    /// If the file has a rule.
-    ruled: Option<Weak<dyn steiner::Ruled>>,
+    loaded: WeakLoaded,
     kept: Option<Loaded>,
-}
-
-impl Parsed {
-    fn upgrade(&self) -> Option<Loaded> {
-        match &self.ruled {
-            Some(ruled) => ruled.upgrade().map(Loaded::Ruled),
-            None => self.instance.upgrade().map(Loaded::Steiner),
-        }
-    }
 }
 
 /// The most memory that unpacking and parsing the file takes. Finding that out takes next to none.
@@ -111,7 +101,7 @@ impl Library {
                 bytes,
                 since: Instant::now(),
                 instance: Arc::downgrade(instance),
-                ruled: if let Loaded::Ruled(ruled) = &loaded { Some(Arc::downgrade(ruled)) } else { None },
+                loaded: loaded.downgrade(),
                 kept: Some(loaded.clone()),
             });
         }
@@ -119,7 +109,7 @@ impl Library {
     }
 
     fn find(&self, key: (Digest, Settings)) -> Option<Loaded> {
-        let known = |parsed: &Parsed| (parsed.key == key).then(|| parsed.upgrade())?;
+        let known = |parsed: &Parsed| (parsed.key == key).then(|| parsed.loaded.upgrade())?;
         lock(&self.parsed).iter().find_map(known)
     }
 

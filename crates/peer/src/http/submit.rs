@@ -40,9 +40,6 @@ const LEAST_BYTES_PER_SECOND: f64 = 10_000.0;
 /// Between sites, beside other traffic.
 const SLOWEST_COPY_BYTES_PER_SECOND: f64 = 500_000.0;
 const BETWEEN_TRIES: Duration = Duration::from_millis(50);
-/// A map that is divided into areas is never presolved whole, and its planner can be stopped at any time. So any peer that
-/// can read it may plan it, with several threads and with helpers.
-const READING_PER_PLANNING: u32 = 3;
 const MOST_PRIORITY: i8 = 8;
 
 /// Submit an instance file. The reply comes once the job is acknowledged
@@ -214,23 +211,11 @@ impl Draft {
                 loaded = keep_prizes(&mut settings, loaded, &file, &library)?;
             }
             // Only here: if workers refused too, a job that one peer accepted would fail on the others.
-            if matches!(loaded, Loaded::Synthetic(_)) && !allow_synthetic {
+            if loaded.file().is_none() && !allow_synthetic {
                 return Err(ErrorKind::Refused.because("a SYNTHETIC job needs a peer with --allow-synthetic"));
             }
             loaded.check_for_fleet().map_err(|failure| ErrorKind::BadInput.because(failure.0))?;
-            let to_work = match &loaded {
-                Loaded::Steiner(map) if areas::Divisible::new(map.clone()).is_worth_dividing() => {
-                    to_read / READING_PER_PLANNING
-                }
-                Loaded::Ruled(ruled)
-                    if ruled.file().routes().is_some()
-                        && areas::Divisible::new(ruled.file().clone()).is_worth_dividing() =>
-                {
-                    mebibytes(ruled.bytes_to_start())
-                }
-                _ => mebibytes(loaded.bytes_to_start()),
-            };
-            options.needs = Needs { to_read, to_work };
+            options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_plan(bytes)) };
             // Workers would search the plan that such a file brings, and its receipts are easy to forge.
             let settings = JobSettings { gaps_of: None, ..settings.for_file(&loaded, notes) };
             let settings = if settings.origin.is_some() { settings.cut_to_fit() } else { settings };

@@ -1,0 +1,12 @@
+//! Where bytes meet a problem. `solve` and the fleet both load files here.
+
+mod loaded;
+mod problem;
+mod registry;
+mod settings;
+mod units;
+
+pub use loaded::{Loaded, WeakLoaded, fall_back_on_start, gap_ppm};
+pub use registry::run_task;
+pub use settings::JobSettings;
+pub use units::Units;
