@@ -16,3 +16,5 @@ To the others that is no attempt at all, so they could avoid the twin only by ta
 **Test.** `a_retry_across_the_upgrade_finds_its_job`, end to end, and `a_peer_that_was_away_finds_the_job_of_a_ticket_or_refuses` in the simulator.
 
 **Cost.** A ticket is one byte longer. Each submission with an earlier release's ticket takes one more canvass, and reads the peer's jobs. A peer that is still catching up refuses it, and the client tries the next.
+
+**Since 0.6.** A ticket of an earlier release is refused, so this fix and its tests are gone. 550fb3df has them. The test is now `a_retry_across_the_upgrade_is_refused_and_makes_no_twin`.

@@ -11,3 +11,5 @@ Class 5. Fixed. Found by the outside test of the operator's tools.
 **Test.** `a_retry_finds_a_job_whose_prizes_would_now_get_more_decimals` in the end-to-end `upgrades.rs`, on disks that 0.3 wrote.
 
 **Cost.** Such a retry may read its file three times as often.
+
+**Since 0.6.** A ticket of an earlier release is refused, so this fix and its tests are gone. 550fb3df has them. The test is now `a_retry_across_the_upgrade_is_refused_and_makes_no_twin`.

@@ -41,7 +41,7 @@ impl Upload {
         Ok(Self(packed.into()))
     }
 
-    /// The file under zstd, byte for byte as earlier releases stored it.
+    /// The file as an export holds it.
     pub fn zstd(file: &[u8]) -> Result<Vec<u8>, Error> {
         let packed = zstd::bulk::compress(file, 3).map_err(|error| ErrorKind::Unavailable.because(error))?;
         match least_packed_bytes(file.len()) {

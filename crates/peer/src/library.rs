@@ -108,6 +108,22 @@ impl Library {
         Ok((loaded, look(&text)))
     }
 
+    /// See [`JobSettings::keep_prizes`].
+    pub fn keep_prizes(
+        &self,
+        settings: &mut JobSettings,
+        loaded: Loaded,
+        packed: &[u8],
+    ) -> Result<Loaded, api::Error> {
+        let asked = settings.round.clone();
+        let loaded = settings.keep_prizes(loaded, |finer| match self.open(packed, finer) {
+            Err(error) if error.kind == ErrorKind::BadInput => Ok(None),
+            read => read.map(Some),
+        })?;
+        settings.asked_round = asked.filter(|asked| Some(asked) != settings.round.as_ref());
+        Ok(loaded)
+    }
+
     fn find(&self, key: (Digest, Settings)) -> Option<Loaded> {
         let known = |parsed: &Parsed| (parsed.key == key).then(|| parsed.loaded.upgrade())?;
         lock(&self.parsed).iter().find_map(known)

@@ -9,7 +9,7 @@ use crate::base::tuning::MOST_WAITING_REQUESTS;
 use crate::changes::{Change, Kind};
 use crate::context::{Context, Handled, too_many};
 use crate::truth::{Job, Jobs};
-use crate::unheard::{Hearing, Unheard};
+use crate::unheard::Unheard;
 use crate::vouched::Vouched;
 use crate::{BlobId, Effect, JobId, JobOptions, PeerId, Reply, Request, RequestId, Spec, Ticket, Time};
 use search::Cost;
@@ -30,8 +30,7 @@ enum Task {
     File(JobId),
     List(Listing),
     OwnList,
-    SubmittedWith(Ticket),
-    HearOf(Ticket, Hearing),
+    ReachQuorum(Ticket, Share),
     Fleet,
     Margin,
     Inventory(Box<Stocktaking>),
@@ -66,8 +65,7 @@ impl From<Request> for Task {
             Request::Forget { job } => change(job, Kind::Forget),
             Request::List if !is_planted(Flaw::ListsOwnCopy) => Self::List(Listing::default()),
             Request::List | Request::OwnList => Self::OwnList,
-            Request::SubmittedWith(ticket) => Self::SubmittedWith(ticket),
-            Request::HearOf(ticket) => Self::HearOf(ticket, Hearing::default()),
+            Request::ReachQuorum(ticket) => Self::ReachQuorum(ticket, Share::default()),
             Request::File { job } => Self::File(job),
             Request::Fleet => Self::Fleet,
             Request::Margin => Self::Margin,
@@ -172,11 +170,15 @@ impl Task {
                 at.jobs,
                 at.out,
             ))),
-            Self::SubmittedWith(ticket) => {
-                let specs = at.jobs.specs().filter(|spec| spec.ticket == *ticket);
-                Handled::Replied(Reply::List(specs.map(|spec| (spec.id(), spec.options)).collect()))
+            Self::ReachQuorum(ticket, share) => {
+                if share.is_new() {
+                    at.answers.keepers.want(ticket, at.overlay, at.out);
+                }
+                match at.answers.canvasses.ask(share, 0).is_some_and(|it| it.has_quorum(ticket.founding)) {
+                    true => Handled::Replied(Reply::Quorum),
+                    false => Handled::NoQuorum(Some(ticket.founding)),
+                }
             }
-            Self::HearOf(ticket, hearing) => hearing.advance(ticket, at),
             Self::Fleet => {
                 let members = at.overlay.detector(at.out).members();
                 Handled::Replied(Reply::Fleet(members, at.answers.view(at.jobs, at.overlay, at.out)))

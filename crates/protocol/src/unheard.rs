@@ -3,9 +3,9 @@
 
 use crate::answers::Share;
 use crate::base::job_set::Bucket;
-use crate::base::message::{Body, Buckets};
-use crate::context::{Context, Handled};
-use crate::{JobId, Reply, Ticket, Time};
+use crate::base::message::Body;
+use crate::context::Context;
+use crate::{JobId, Reply, Time};
 use rand::seq::IteratorRandom;
 
 #[derive(Default)]
@@ -34,37 +34,5 @@ impl Unheard {
             "this peer has not heard of the job, and reaches no quorum that could say whether it exists"
         };
         Reply::Unavailable(why.into())
-    }
-}
-
-/// For the host, which must find the job that an earlier release made of a submission that is now retried.
-#[derive(Default)]
-pub struct Hearing {
-    share: Share,
-    /// Set once the quorum has answered.
-    unheard: Option<Vec<JobId>>,
-}
-
-impl Hearing {
-    /// Waits until this peer has heard of every job that a quorum of the ticket's keepers lists, and that is not lost.
-    pub fn advance(&mut self, ticket: &Ticket, at: &mut Context) -> Handled {
-        let Context { jobs, answers, overlay, out, .. } = at;
-        if self.share.is_new() {
-            answers.keepers.want(ticket, overlay, out);
-        }
-        let canvass = answers.canvasses.ask(&mut self.share, Buckets::MAX);
-        if let Some(canvass) = canvass.filter(|it| self.unheard.is_none() && it.has_quorum(ticket.founding)) {
-            let may_come = |&job: &JobId| !answers.keepers.arrears.despairs_of(job, canvass.mark(job), out);
-            self.unheard =
-                Some(canvass.jobs().into_iter().filter(|&job| !jobs.knows(job)).filter(may_come).collect());
-        }
-        let Some(unheard) = &mut self.unheard else { return Handled::NoQuorum(Some(ticket.founding)) };
-        while unheard.pop_if(|job| jobs.knows(*job)).is_some() {}
-        match unheard.is_empty() {
-            true => Handled::Replied(Reply::Quorum),
-            false => Handled::NotYet(Reply::Unavailable(
-                "this peer has yet to hear of some jobs, and one of them may have this ticket".into(),
-            )),
-        }
     }
 }

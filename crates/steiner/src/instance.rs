@@ -42,14 +42,6 @@ pub struct Instance {
     shelf: OnceLock<Arc<tiles::Shelf>>,
 }
 
-/// How far tolls are cut down to make them fit: up to 0.3, in 0.4, and since.
-#[derive(Clone, Copy)]
-pub enum Thrift {
-    Ample,
-    Lean,
-    WithoutPenalties,
-}
-
 /// Why a list of edges is not a tree of the stated cost.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WrongAnswer {
@@ -421,15 +413,6 @@ impl Instance {
         let sum: Amount = own.iter().chain(at_stake.map(|prize| &prize.stated)).sum();
         let zeros = -sum.to_string().parse::<f64>().ok()?.max(f64::MIN_POSITIVE).log10();
         Some(room + (zeros as u32).saturating_sub(self.scale().places))
-    }
-
-    /// Whether a release that knew only these tolls could read the file with so many decimals.
-    pub fn fits_with(&self, tolls: Thrift) -> bool {
-        match tolls {
-            Thrift::Ample => !self.model.lacks_penalties && !self.model.has_lean_tolls,
-            Thrift::Lean => !self.model.lacks_penalties,
-            Thrift::WithoutPenalties => true,
-        }
     }
 
     pub fn dropped_decimals(&self) -> u32 {

@@ -53,7 +53,7 @@ mod virtual_edges;
 
 pub use evidence::Text;
 pub use format::ParseError;
-pub use instance::{Instance, StatedEdge, Thrift, WrongAnswer};
+pub use instance::{Instance, StatedEdge, WrongAnswer};
 pub use kinds::run_task;
 pub use plan::bare_search;
 pub use ruled::Ruled;

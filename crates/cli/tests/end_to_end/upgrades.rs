@@ -107,43 +107,24 @@ fn the_disks_of_0_5_open_whole() {
 }
 
 #[test]
-fn a_retry_across_the_upgrade_finds_its_job() {
+fn a_retry_across_the_upgrade_is_refused_and_makes_no_twin() {
     for archive in STORED {
         let (mut fleet, old) = unpack(archive);
         fleet.start_all();
         let [ticket, query, file] = ["ticket", "query", "file"].map(|name| old[name].as_str().unwrap());
-        let submit = |fleet: &Fleet, query: &str, file: &str| {
-            let mut reply = (0, String::new());
-            eventually(query, || {
-                reply = fleet.http(0, &format!("POST /v1/jobs?ticket={ticket}&{query}"), file.as_bytes());
-                reply.0 == 200
-            });
-            id(&serde_json::from_str(&reply.1).unwrap()).to_owned()
+        let jobs = || {
+            let listed: Value =
+                serde_json::from_str(&crate::http::insist(&fleet, 0, "GET /v1/jobs", b"").1).unwrap();
+            BTreeSet::from_iter(listed["jobs"].as_array().unwrap().iter().map(|job| id(job).to_owned()))
         };
-        let job = id(&old["proved"]);
-        assert_eq!(submit(&fleet, query, file), job);
-        eventually("all are ready", || {
-            PEERS.into_iter().all(|peer| fleet.http(peer, "GET /readyz", b"").0 == 200)
-        });
-        fleet.wipe(0);
-        fleet.start(0);
-        assert_eq!(submit(&fleet, query, file), job, "at an empty peer");
-        eventually("it is forgotten", || fleet.ask(&format!("forget {job}")).code == Some(0));
-        eventually("it has heard", || {
-            fleet.http(0, &format!("GET /v1/jobs/{job}"), b"").1.contains("forgotten")
-        });
-        assert_eq!(submit(&fleet, query, file), job, "once it is forgotten");
-
-        let mut jobs = BTreeSet::from([job.to_owned(), submit(&fleet, query, &format!("{file}\n"))]);
-        for other in [
-            query.replace("0.0000019", "0.000003"),
-            query.replace("certify", "plain"),
-            format!("{query}&name=south"),
-            format!("{query}&priority=1"),
-        ] {
-            jobs.insert(submit(&fleet, &other, file));
+        let before = jobs();
+        assert!(before.contains(id(&old["proved"])));
+        for route in [format!("jobs?{query}&"), "restore?".into()] {
+            let (code, why) =
+                crate::http::insist(&fleet, 0, &format!("POST /v1/{route}ticket={ticket}"), file.as_bytes());
+            assert!(code == 400 && why.contains("before the fleet's upgrade"), "{code} {why}");
         }
-        assert_eq!(jobs.len(), 6, "another request with that ticket is another job");
+        assert_eq!(jobs(), before);
     }
 }
 
@@ -232,12 +213,11 @@ fn a_start_with_a_longer_name_is_read_as_earlier_releases_did() {
 }
 
 #[test]
-fn a_retry_finds_a_job_whose_prizes_would_now_get_more_decimals() {
+fn a_job_keeps_its_decimals_though_its_prizes_would_now_get_more() {
     let (mut fleet, old) = unpack(include_bytes!("../stored/0.3-huge-prize.tar.zst"));
     fleet.start_all();
-    let [ticket, file] = ["ticket", "file"].map(|name| old[name].as_str().unwrap());
-    let (code, answer) =
-        crate::http::insist(&fleet, 0, &format!("POST /v1/jobs?ticket={ticket}&round=1"), file.as_bytes());
-    assert_eq!(code, 200);
-    assert!(answer.contains(id(&old["proved"])), "a twin");
+    let now = fleet.ask(&format!("result {}", id(&old["proved"]))).answer();
+    for field in ["status", "cost", "lower_bound", "edges"] {
+        assert_eq!(now[field], old["proved"][field], "{field}");
+    }
 }

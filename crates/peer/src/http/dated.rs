@@ -9,7 +9,4 @@ pub struct Dated {
     pub ticket: Ticket,
     /// Since 1970.
     pub milliseconds: u64,
-    /// No peer of an earlier release can have made a job with it. A byte behind the rest has its issuer's version.
-    #[serde(skip)]
-    pub is_since_the_upgrade: bool,
 }

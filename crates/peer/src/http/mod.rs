@@ -30,7 +30,6 @@ mod queues;
 mod refusal;
 mod releases;
 mod requests;
-mod retries;
 mod revoke;
 mod revoking;
 mod rounds;

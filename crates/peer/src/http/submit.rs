@@ -6,7 +6,6 @@ use super::extract::{JobPath, Parameters};
 use super::gate::require_owner;
 use super::listing::restored_successor;
 use super::refusal::{Outcome, Refusal, bad_input};
-use super::retries::{Attempt, default_name, hear_of_earlier, keep_prizes};
 use super::settings::settings;
 use super::state::{Shared, State};
 use super::{answer, ticket};
@@ -67,9 +66,6 @@ pub async fn submit(
     settings.without.sort();
     settings.without.dedup();
 
-    // Before the upload has its turn, which others wait for. A refusal can wait, since the job may be here.
-    let old_ticket = ticket.clone().filter(|ticket| !ticket.is_since_the_upgrade);
-    let has_heard = hear_of_earlier(&state, old_ticket.as_ref()).await;
     let (body, mut room, turn) = receive(&state, body).await?;
     let file = if is_packed {
         state.offload(move || Ok(body.into())).await?
@@ -77,23 +73,12 @@ pub async fn submit(
         pack(&state, body, &mut room).await?
     };
     room.empty();
-    if let Some(ticket) = old_ticket {
-        let (options, settings) = (options.clone(), settings.clone());
-        let attempt = Attempt { ticket, options, settings, gap: parameters.gap, file: file.clone() };
-        if let Some((spec, file)) = attempt.earlier(&state).await? {
-            drop(turn);
-            entry.set_job(spec.id());
-            entry.begin().await?;
-            return acknowledge(&state, spec, file, None, edges).await;
-        }
-    }
     let uploaded = began.elapsed();
     let (mut draft, loaded) = Draft::check(&state, options, settings, file).await?;
     // The library keeps no large file that nothing uses, and this peer is likely to plan it.
     let parsed = Some(loaded).filter(|_| draft.options.needs.is_large());
     draft.upload = Some((began, uploaded));
     drop(turn);
-    has_heard?;
     if let Some(ticket) = ticket {
         return draft.submit(&state, ticket, parsed, edges, &entry).await;
     }
@@ -156,7 +141,8 @@ async fn acknowledge(
         let may_be_copying = matches!(&outcome, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable)
             && spec.options.needs.is_large()
             && Instant::now() < deadline;
-        if !may_be_copying || !matches!(state.ask(Request::HearOf(spec.ticket.clone())).await?, Reply::Quorum)
+        if !may_be_copying
+            || !matches!(state.ask(Request::ReachQuorum(spec.ticket.clone())).await?, Reply::Quorum)
         {
             break outcome?;
         }
@@ -208,7 +194,7 @@ impl Draft {
             // A restored job's tree and bound count in the decimals that it had.
             if settings.origin.is_none() {
                 loaded.ensure_whole().map_err(|failure| ErrorKind::BadInput.because(failure))?;
-                loaded = keep_prizes(&mut settings, loaded, &file, &library)?;
+                loaded = library.keep_prizes(&mut settings, loaded, &file)?;
             }
             // Only here: if workers refused too, a job that one peer accepted would fail on the others.
             if loaded.file().is_none() && !allow_synthetic {
@@ -220,7 +206,7 @@ impl Draft {
             let settings = JobSettings { gaps_of: None, ..settings.for_file(&loaded, notes) };
             let settings = if settings.origin.is_some() { settings.cut_to_fit() } else { settings };
             if options.name.is_empty() {
-                options.name = default_name(&loaded);
+                options.name = job_name(loaded.name().unwrap_or("unnamed"));
             }
             Ok((Self { options, settings, blob: BlobId::of(&file), file, upload: None }, loaded))
         };

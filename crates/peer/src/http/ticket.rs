@@ -26,7 +26,7 @@ pub async fn or_fresh(state: &State, given: Option<Dated>) -> Outcome<Dated> {
 async fn fresh(state: &State) -> Outcome<Dated> {
     let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
     match state.ask(Request::Ticket).await? {
-        Reply::Ticket(ticket) => Ok(Dated { ticket, milliseconds: now(), is_since_the_upgrade: true }),
+        Reply::Ticket(ticket) => Ok(Dated { ticket, milliseconds: now() }),
         other => Err(other.into()),
     }
 }
@@ -36,8 +36,15 @@ pub fn redeem(state: &State, text: &str) -> Outcome<Dated> {
         let bytes = hex::decode(text).ok()?;
         let (body, mac) = bytes.split_last_chunk::<32>()?;
         let is_ours = blake3::keyed_hash(&state.ticket_key, body) == *mac;
-        let (dated, rest) = is_ours.then(|| postcard::take_from_bytes(body).ok())??;
-        Some(Dated { is_since_the_upgrade: rest == [protocol::WIRE_VERSION], ..dated })
+        let (dated, release) = is_ours.then(|| postcard::take_from_bytes(body).ok())??;
+        Some((dated, release == [protocol::WIRE_VERSION]))
     };
-    open().ok_or_else(|| bad_input("the ticket is not one that this fleet issued"))
+    match open() {
+        Some((dated, true)) => Ok(dated),
+        // A job's id covers what its release made of the file, so this one could make a twin.
+        Some(_) => Err(bad_input(
+            "the ticket is from before the fleet's upgrade: look for its job in the list of jobs, and submit with a new ticket if there is none",
+        )),
+        None => Err(bad_input("the ticket is not one that this fleet issued")),
+    }
 }

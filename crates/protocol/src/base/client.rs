@@ -60,10 +60,8 @@ pub enum Request {
     List,
     /// Those that this peer has heard of. It is a hint.
     OwnList,
-    /// Those of them that have this ticket, as they were submitted, though they be forgotten or lack their file.
-    SubmittedWith(Ticket),
-    /// Waits until this peer has heard of every job that has been acknowledged with this ticket.
-    HearOf(Ticket),
+    /// Waits until a quorum of this ticket's keepers answers.
+    ReachQuorum(Ticket),
     /// Waits until these peers are seen to be a quorum of the keepers. What they have stored then reaches every change.
     AreQuorum(Vec<PeerId>),
     /// What a quorum holds of every job, for a peer that has missed a machine's revocation.
@@ -95,7 +93,7 @@ pub enum Reply {
         lost: Vec<JobId>,
     },
     File(JobOptions, Bytes),
-    /// The answer to `AreQuorum` and `HearOf`.
+    /// The answer to `AreQuorum` and `ReachQuorum`.
     Quorum,
     /// For [`keep_only`](crate::keep_only).
     Vouched(Bytes),

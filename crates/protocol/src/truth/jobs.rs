@@ -98,12 +98,6 @@ impl Jobs {
         above.map(|job| (job.id, job.spec.options.clone())).chain(below)
     }
 
-    /// Of every job that this peer knows.
-    pub fn specs(&self) -> impl Iterator<Item = Spec> {
-        let buried = self.buried().filter_map(|(job, _)| Some(self.graves.record(job)?.spec));
-        self.all().map(|job| job.spec.clone()).chain(buried)
-    }
-
     /// True once, after the disk has turned out to lack something that it should have had.
     pub fn take_has_lost(&mut self) -> bool {
         std::mem::take(&mut self.has_lost)

@@ -274,21 +274,15 @@ fn a_retry_with_the_ticket_of_a_fleet_that_is_gone_stops_nothing_else() {
 }
 
 #[test]
-fn a_peer_that_was_away_finds_the_job_of_a_ticket_or_refuses() {
+fn a_peer_reaches_the_quorum_of_a_ticket_only_while_it_is_not_cut_off() {
     let (mut fleet, _) = fleet(&[1]);
     fleet.wait(15.0);
     fleet.cut_off(&[2]);
-    let job = fleet.submit(0, 1..2)[0];
+    fleet.submit(0, 1..2);
     let ticket = fleet.ticket.clone().unwrap();
-    assert!(matches!(fleet.ask(2, Request::HearOf(ticket.clone())), Reply::Withheld(..)));
+    assert!(matches!(fleet.ask(2, Request::ReachQuorum(ticket.clone())), Reply::Withheld(..)));
     fleet.world.network.heal();
-    assert!((0..5).any(|_| matches!(fleet.ask(2, Request::HearOf(ticket.clone())), Reply::Quorum)));
-    let is_found = |fleet: &mut Stage| matches!(&fleet.ask(2, Request::SubmittedWith(ticket.clone())), Reply::List(jobs) if jobs.len() == 1 && jobs[0].0 == job);
-    assert!(is_found(&mut fleet));
-    fleet.wait(10.0);
-    assert_eq!(fleet.status_after(0, Request::Forget { job }), Some(Status::Forgotten));
-    fleet.wait(10.0);
-    assert!(is_found(&mut fleet));
+    assert!((0..5).any(|_| matches!(fleet.ask(2, Request::ReachQuorum(ticket.clone())), Reply::Quorum)));
 }
 
 #[test]
