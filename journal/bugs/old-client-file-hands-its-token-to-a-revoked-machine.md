@@ -13,6 +13,6 @@ They keep them in one file for the next run. They check each signature, or a sto
 **Test.** `end_to_end/revoking.rs`: `a_client_refuses_a_machine_that_its_file_or_a_peer_says_is_revoked`. `test_python_client.py`: `test_a_revoked_machine_is_shown_no_token`.
 
 **Cost.** A command with several peers starts a round trip later, or 0.5 s later if one is silent. Anyone can read the names of revoked machines.
-Python's library has neither Ed25519 nor BLAKE3, so `primitives.py` has the public half of each. curl, browsers and a `client.toml` from before 0.3 still cannot know.
+The Python package had its own Ed25519 and BLAKE3 for that (550fb3df), and now uses `cryptography` and `blake3`. curl, browsers and a `client.toml` from before 0.3 still cannot know.
 
 **Tried.** Signing each request with a user's key would make a token that is seen worthless, but curl and Prometheus cannot do it.

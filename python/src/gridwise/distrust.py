@@ -8,7 +8,11 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
-from .primitives import derive_key, is_signed
+from blake3 import blake3
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 REVOKED = "revoked-machine."
 MACHINE = "Gridwise machine "
@@ -34,8 +38,7 @@ class Distrust:
         number = int(certificate["serialNumber"], 16)
         if self._last.get(name.removeprefix(MACHINE), -1) >= (number if number < NUMBERS else 0):
             return True
-        key = _public_key(peer.getpeercert(binary_form=True) or b"")
-        return int.from_bytes(derive_key("gridwise serial 1", key)[:8], "big") in self._serials
+        return _key_serial(peer.getpeercert(binary_form=True) or b"") in self._serials
 
     def learn(self, told: Mapping[str, Any]) -> None:
         """Only what the authority has signed counts, or a stolen machine could turn us away from all others."""
@@ -71,29 +74,15 @@ def _notes() -> Path:
 def _has_signed(verifier: str, line: str) -> bool:
     statement, _, signature = line.rpartition(".")
     try:
-        key, signed = bytes.fromhex(verifier), base64.urlsafe_b64decode(signature + "==")
-        # The decoder skips stray characters, so one line could be spelt in endless ways.
-        is_plain = base64.urlsafe_b64encode(signed).decode().rstrip("=") == signature
-        return is_plain and is_signed(key, statement.encode(), signed)
-    except ValueError:
+        signed = base64.urlsafe_b64decode(signature + "==")
+        Ed25519PublicKey.from_public_bytes(bytes.fromhex(verifier)).verify(signed, statement.encode())
+    except (ValueError, InvalidSignature):
         return False
+    # The decoder skips stray characters, so one line could be spelt in endless ways.
+    return base64.urlsafe_b64encode(signed).decode().rstrip("=") == signature
 
 
-def _public_key(certificate: bytes) -> bytes:
-    """The seventh field of the part that is signed."""
-    return _fields(_fields(certificate)[0])[6]
-
-
-def _fields(sequence: bytes) -> list[bytes]:
-    """Of a sequence in DER, each with its tag and length."""
-    fields, at = [], _contents(sequence, 0)[0]
-    while at < len(sequence):
-        fields.append(sequence[at : (at := _contents(sequence, at)[1])])
-    return fields
-
-
-def _contents(der: bytes, at: int) -> tuple[int, int]:
-    if (length := der[at + 1]) < 128:
-        return at + 2, at + 2 + length
-    start = at + 2 + length - 128
-    return start, start + int.from_bytes(der[at + 2 : start], "big")
+def _key_serial(certificate: bytes) -> int:
+    key = x509.load_der_x509_certificate(certificate).public_key()
+    spki = key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+    return int.from_bytes(blake3(spki, derive_key_context="gridwise serial 1").digest(8), "big")
