@@ -11,3 +11,5 @@ Class 5. Fixed. Found by the outside test of the operator's tools.
 **Cost.** Such a retry reads its file up to a few times more.
 
 **Test.** `so_does_one_whose_prizes_were_given_more_decimals_than_it_asked_for` in the end-to-end `upgrades.rs`.
+
+**Since 0.6.** A ticket of an earlier release is refused, so this fix and its test are gone. 550fb3df has them.

@@ -128,18 +128,6 @@ fn a_retry_across_the_upgrade_is_refused_and_makes_no_twin() {
     }
 }
 
-#[test]
-fn so_does_one_whose_prizes_were_given_more_decimals_than_it_asked_for() {
-    let (mut fleet, old) = unpack(include_bytes!("../stored/0.3-rounded.tar.zst"));
-    fleet.start_all();
-    let [ticket, file] = ["ticket", "file"].map(|name| old[name].as_str().unwrap());
-    for (round, is_its) in [(1, true), (2, false)] {
-        let line = format!("POST /v1/jobs?ticket={ticket}&round={round}");
-        let (code, answer) = crate::http::insist(&fleet, 0, &line, file.as_bytes());
-        assert_eq!((code, answer.contains(id(&old["proved"]))), (200, is_its), "{answer}");
-    }
-}
-
 /// Its transport alone, with the fleet's own keys, in the place of peer 1.
 fn of_another_release(fleet: &Fleet, version: u8) -> (Arc<Network>, mpsc::Receiver<Event>) {
     let keys = FleetFile::read(&fleet.desk.path("fleet.toml")).unwrap();
@@ -213,11 +201,16 @@ fn a_start_with_a_longer_name_is_read_as_earlier_releases_did() {
 }
 
 #[test]
-fn a_job_keeps_its_decimals_though_its_prizes_would_now_get_more() {
-    let (mut fleet, old) = unpack(include_bytes!("../stored/0.3-huge-prize.tar.zst"));
-    fleet.start_all();
-    let now = fleet.ask(&format!("result {}", id(&old["proved"]))).answer();
-    for field in ["status", "cost", "lower_bound", "edges"] {
-        assert_eq!(now[field], old["proved"][field], "{field}");
+fn a_job_keeps_its_decimals_though_its_prizes_would_now_get_others() {
+    for archive in [
+        &include_bytes!("../stored/0.3-huge-prize.tar.zst")[..],
+        include_bytes!("../stored/0.3-rounded.tar.zst"),
+    ] {
+        let (mut fleet, old) = unpack(archive);
+        fleet.start_all();
+        let now = fleet.ask(&format!("result {}", id(&old["proved"]))).answer();
+        for field in ["status", "cost", "lower_bound", "edges"] {
+            assert_eq!(now[field], old["proved"][field], "{field}");
+        }
     }
 }
