@@ -3,8 +3,7 @@
 import base64
 
 import pytest
-
-from gridwise.distrust import _has_signed
+from gridwise.signatures import has_signed
 
 PRIME = 2**255 - 19
 ORDER = 2**252 + 27742317777372353535851937790883648493
@@ -17,14 +16,12 @@ SIGNED = [
         (
             "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a",
             "",
-            "e5564300c360ac729086e2cc806e828a84877f1eb8e5d974d873e06522490155"
-            "5fb8821590a33bacc61e39701cf9b46bd25bf5f0595bbe24655141438e7a100b",
+            "e5564300c360ac729086e2cc806e828a84877f1eb8e5d974d873e065224901555fb8821590a33bacc61e39701cf9b46bd25bf5f0595bbe24655141438e7a100b",
         ),
         (
             "3d4017c3e843895a92b70aa74d1b7ebc9c982ccf2ec4968cc0cd55f12af4660c",
             "72",
-            "92a009a9f0d4cab8720e820b5f642540a2b27b5416503f8fb3762223ebdb69da"
-            "085ac1e43e15996e458f3613d0f11d8c387b2eaeb4302aeeb00d291612bb0c00",
+            "92a009a9f0d4cab8720e820b5f642540a2b27b5416503f8fb3762223ebdb69da085ac1e43e15996e458f3613d0f11d8c387b2eaeb4302aeeb00d291612bb0c00",
         ),
     ]
 ]
@@ -35,7 +32,7 @@ def code(number):
 
 
 def is_signed(key, message, signature):
-    return _has_signed(key.hex(), f"{message.decode()}.{base64.urlsafe_b64encode(signature).decode().rstrip('=')}")
+    return has_signed(key.hex(), f"{message.decode()}.{base64.urlsafe_b64encode(signature).decode().rstrip('=')}")
 
 
 @pytest.mark.parametrize(("key", "message", "signature"), SIGNED)
@@ -56,6 +53,6 @@ def test_a_signature_holds_only_as_it_was_made(key, message, signature):
 def test_a_signed_line_has_one_spelling():
     key, message, signature = SIGNED[1]
     line = f"{message.decode()}.{base64.urlsafe_b64encode(signature).decode().rstrip('=')}"
-    assert _has_signed(key.hex(), line)
+    assert has_signed(key.hex(), line)
     for other in (line + "!", line + "\n", line + "==", line[:-1] + chr(ord(line[-1]) + 1), "", "\ud800."):
-        assert not _has_signed(key.hex(), other)
+        assert not has_signed(key.hex(), other)

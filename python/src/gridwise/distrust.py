@@ -1,18 +1,11 @@
 """The machines that are shown no token: the rule of crates/api/src/revocation.rs, and the notes of distrust.rs."""
 
-import base64
 import contextlib
 import os
 import ssl
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
-
-from blake3 import blake3
-from cryptography import x509
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 REVOKED = "revoked-machine."
 MACHINE = "Gridwise machine "
@@ -38,7 +31,9 @@ class Distrust:
         number = int(certificate["serialNumber"], 16)
         if self._last.get(name.removeprefix(MACHINE), -1) >= (number if number < NUMBERS else 0):
             return True
-        return _key_serial(peer.getpeercert(binary_form=True) or b"") in self._serials
+        from .signatures import key_serial
+
+        return key_serial(peer.getpeercert(binary_form=True) or b"") in self._serials
 
     def learn(self, told: Mapping[str, Any]) -> None:
         """Only what the authority has signed counts, or a stolen machine could turn us away from all others."""
@@ -72,17 +67,7 @@ def _notes() -> Path:
 
 
 def _has_signed(verifier: str, line: str) -> bool:
-    statement, _, signature = line.rpartition(".")
-    try:
-        signed = base64.urlsafe_b64decode(signature + "==")
-        Ed25519PublicKey.from_public_bytes(bytes.fromhex(verifier)).verify(signed, statement.encode())
-    except (ValueError, InvalidSignature):
-        return False
-    # The decoder skips stray characters, so one line could be spelt in endless ways.
-    return base64.urlsafe_b64encode(signed).decode().rstrip("=") == signature
+    # Its libraries take a tenth of a second to load, and most fleets have revoked no machine.
+    from .signatures import has_signed
 
-
-def _key_serial(certificate: bytes) -> int:
-    key = x509.load_der_x509_certificate(certificate).public_key()
-    spki = key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-    return int.from_bytes(blake3(spki, derive_key_context="gridwise serial 1").digest(8), "big")
+    return has_signed(verifier, line)
