@@ -628,7 +628,7 @@ These are the changes from 550fb3df to 0f3d04a4. A model that wrote none of them
 |---|---|---|
 | The history checker's rule on cycles, for protected sites | Outdated: a ring is a cycle | **No.** That rule had also caught an edge that is listed twice, so one trench passed for two routes. The checker now counts each edge against the file, and its test failed before that |
 | `a_sheet_with_some_blanks_respelt_costs_the_same_or_is_refused`, whose floor fell from 100 to 50 | No | **No,** and for no reason: 140 of its 200 sheets are read. The floor is 100 again |
-| Four tests that a word such as `OLT` under `source` loses no exchange | No | **No.** They went with the lists of words. `OLT` beside blanks was refused, and now gives a plan with no exchange and a remark |
+| Four tests that a word such as `OLT` under `source` loses no exchange | No | **No.** They went with the lists of words. `OLT` beside blanks then gave a plan with no exchange and a remark. It is refused again, and tested |
 | `the_solver_calls_nothing_of_the_checker`, with two exceptions | Outdated | For `steiner`, yes: it pins both uses. But no such test covers `rings`, which takes its whole integer program from the checker. A mistake in that program would pass both, so only an outside oracle such as `scripts/fuzz-rings.py` can find one |
 | `a_shared_block_enters_each_site_once`, with 32 chunks for 16 | Outdated: a chunk is half the size | Yes. Both counts are still exact |
 | About 100 fixtures of `maps` that gained `whole()` or `all_roads()` | Outdated: `import` now asks | Yes on the cost, which each still demands. They no longer show that such a file needs no flag, which is the change that was meant |

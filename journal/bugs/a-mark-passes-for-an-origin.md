@@ -11,6 +11,6 @@ Such a file differs from this one only in what a word means. To refuse every rar
 
 **Fix.** By a stated rule, and not by reading the word: an exchange is marked by 1, yes or true, whatever else is under `source`. 0.5 advised that, and then refused a 1 among origins. The lists of origins and of words for an exchange are gone.
 
-**Cost.** `OLT` or `POP`, which 0.5 refused, now mark no exchange either. `import` and the answer say that there is none.
+**Cost.** `OLT` among many origins marks no exchange, and `import` and the answer say that there is none. Among blanks it is refused, by the column's form alone, and so is `Bing` outside a published schema.
 
 **Test.** `a_yes_marks_an_exchange_whatever_else_is_under_source` in `crates/maps/tests/imports/spellings.rs`.

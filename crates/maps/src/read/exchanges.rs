@@ -1,6 +1,8 @@
 //! Which sites a column `source` marks as exchanges. Many layers say under that name where their data is from, so a yes
-//! marks one, and any other word is passed over.
+//! marks one, and any other word is passed over. Only where no site has a yes may the column's form raise a doubt.
 
+use super::gis::Purpose;
+use super::schema::Schema;
 use super::sheet::columns::{OPENING_COST, SOURCE};
 use super::site::Site;
 use super::table::{Table, yes_or_no};
@@ -11,9 +13,11 @@ use rayon::prelude::*;
 
 /// A yes in Portuguese, and the initials of several registers.
 const YES_OR_ORIGIN: &str = "sim";
+/// So many filled cells are few, and so is one in so many.
+const FEW: usize = 10;
 
 /// Whether the column has marks. Fails if a cell can only have been meant for one and is none, or a 1 is one of several codes.
-pub fn are_marked(table: &Table) -> Result<bool, ImportError> {
+pub fn are_marked(table: &Table, is_osm: bool) -> Result<bool, ImportError> {
     let filled =
         Vec::from_par_iter(table.rows.par_iter().filter(|row| !is_blank(table.cell(row, SOURCE).text)));
     let cells = || filled.iter().map(|row| table.cell(row, SOURCE));
@@ -38,7 +42,12 @@ pub fn are_marked(table: &Table) -> Result<bool, ImportError> {
         }
         (true, _) => (None, ""),
         (false, true) => (words().next(), "may mark an exchange. Write 1"),
-        (false, false) => (words().find(|cell| is_mark(cell.text)), "may mark an exchange. Write 1"),
+        (false, false) => {
+            let few = || {
+                words().next().filter(|_| singles_out(filled.len(), table) && !is_osm && !has_origins(table))
+            };
+            (words().find(|cell| is_mark(cell.text)).or_else(few), "may mark an exchange. Write 1")
+        }
     };
     if let Some(cell) = doubt {
         return Err(cell.fault(&format!(
@@ -49,6 +58,20 @@ pub fn are_marked(table: &Table) -> Result<bool, ImportError> {
         table.account.note("has no exchange: its `source` column holds no 1, yes or true");
     }
     Ok(has(true))
+}
+
+/// Whether the column is blank but for a few rows, as one of marks is. `OLT` and `Bing` differ only in what they mean.
+fn singles_out(filled: usize, table: &Table) -> bool {
+    2 * filled <= table.rows.len() && filled <= FEW.max(table.rows.len() / FEW)
+}
+
+/// Whether the column is its publisher's own, as in OpenStreetMap.
+fn has_origins(table: &Table) -> bool {
+    let has_value = |heading: &str, is_it: &dyn Fn(&str) -> bool| {
+        table.rows.iter().any(|row| table.fields(row).text(&[heading]).is_some_and(|own| is_it(&own)))
+    };
+    Schema::of(Purpose::Sites, &Vec::from_iter(table.all_headings()), has_value)
+        .is_some_and(|schema| schema.lists(SOURCE[0]))
 }
 
 /// Refuses what a plan would not heed. `are_all` exchanges in a file of those, and a sheet of towns may have no opening costs.

@@ -69,7 +69,7 @@ impl<'a> Sites<'a> {
         let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);
         let (revenues, axes) = (table.numbers(REVENUE), [X, Y].map(|axis| table.numbers(axis)));
         let has_sources = !hints.columns.denies(form, SOURCE)
-            && (hints.columns.of(form, SOURCE).is_some() || exchanges::are_marked(&table)?);
+            && (hints.columns.of(form, SOURCE).is_some() || exchanges::are_marked(&table, is_osm)?);
         let reading = Reading {
             table: &table,
             form,

@@ -9,6 +9,9 @@ use crate::error::quote;
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
 
+const ROW_FOR_ROW: &str =
+    "it is taken row for row, as your own list. To leave rows out by a column, give --serve HEADING!=VALUE";
+
 #[derive(Default)]
 pub struct Standing {
     /// The rows that are left out, by what they are.
@@ -34,6 +37,7 @@ impl Standing {
                 ..Self::default()
             });
         } else if !is_answered && table.is_sheet() && !has_status && !may_be_published() {
+            table.account.say(ROW_FOR_ROW);
             return Ok(Self::default());
         }
         let is_bound = |heading: &str, _: &str| table.binds(heading);
@@ -44,6 +48,9 @@ impl Standing {
         };
         let fields = |row: &Row| Some(table.fields(row)).filter(|own| !is_of_plan(own));
         let sieve = Sieve::new(&table.rows, fields, |_| None, setting, budget)?;
+        if table.is_sheet() && sieve.schema.is_none() && sieve.is_idle() {
+            table.account.say(ROW_FOR_ROW);
+        }
         let mut left = IndexMap::<_, Vec<_>>::new();
         let rows = if sieve.is_idle() { &[] } else { &table.rows[..] };
         let status = |row: &Row| fields(row).map(|own| sieve.status(|heading| own.text(&[heading])));

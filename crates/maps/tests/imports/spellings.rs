@@ -147,8 +147,7 @@ fn an_origin_marks_no_exchange_and_needs_no_flag() {
         &["SIM", "OSM", "IBGE"],
         &["SIM", "SIM"],
         &["01", "02"],
-        &["Bing", "", ""],
-        &["https://data.example.co.uk", ""],
+        &[["Bing"; 11], [""; 11]].concat(),
     ] {
         assert_eq!(exchanges(&with_sources(cells)), 0, "{cells:?}");
         assert!(with_sources(cells).said().contains("has no exchange"), "{cells:?}");
@@ -156,8 +155,24 @@ fn an_origin_marks_no_exchange_and_needs_no_flag() {
 }
 
 #[test]
+fn a_few_origins_in_an_export_of_openstreetmap_need_no_flag() {
+    assert_eq!(exchanges(&town("lat,lon,osm_id,building,source\n48,9,7,yes,Bing\n48,9.001,8,yes,\n")), 0);
+}
+
+#[test]
+fn a_sheet_of_an_unknown_register_says_that_every_row_counts() {
+    for heading in ["tila", "status"] {
+        let own = town(format!("lat,lon,{heading}\n48,9,valmis\n48,9.001,purettu\n"));
+        assert!(own.said().contains("taken row for row"), "{}", own.said());
+        assert_eq!(column(&own, "served"), json!([true, true]));
+    }
+}
+
+#[test]
 fn what_can_only_be_a_mark_or_may_be_a_code_is_refused() {
-    for cells in [&["x", ""][..], &["Exchange", "home"], &["OLT", "0"], &["2", "1"]] {
+    let many = [&["keskus"; 12][..], &[""; 200]].concat();
+    for cells in [&["x", ""][..], &["Exchange", "home"], &["OLT", "0"], &["2", "1"], &["OLT", "", ""], &many]
+    {
         let own = with_sources(cells);
         let fault = own.fault();
         assert!(

@@ -33,6 +33,8 @@ fn a_status_is_found_however_its_heading_is_cut_or_joined() {
         json!({"bauzustand": "geplant"}),
         json!({"Layer": "PROPOSED_DUCT"}),
         json!({"name": "Planned route"}),
+        json!({"source": "HLD design"}),
+        json!({"path": "C:/gis/proposed_duct.shp"}),
         json!({"description": "24 fibres\nstatus: planned"}),
     ] {
         assert_refused(cables(&[own]), ASKED);

@@ -5,6 +5,7 @@ use super::census::{FOLDER, PAST, TO_COME, Values};
 use crate::read::dates::{Day, When};
 use crate::read::gis::{Fields, Purpose};
 use crate::read::schema::{Column, OURS, State, has_heading};
+use crate::read::sheet::columns::SOURCE;
 use crate::read::table::yes_or_no;
 use crate::read::word::bare;
 
@@ -49,6 +50,12 @@ pub struct Reading<'a> {
 /// Access writes a yes as -1.
 pub fn flag(text: &str) -> Option<bool> {
     yes_or_no(text).or(["x", "X", "-1"].contains(&text).then_some(true))
+}
+
+/// In a name, `design` may be that of a firm or a building. Under `source` it says what the line was drawn from.
+pub fn mentions_unbuilt(heading: &str, value: &str) -> bool {
+    let mut words = value.split(|letter: char| !letter.is_alphabetic());
+    OURS.mentions_unbuilt(value) || heading == SOURCE[0] && words.any(|word| OURS.is_unbuilt(word))
 }
 
 /// Of a heading such as `retired` or `date_removed`, also as a Shapefile cuts it.
@@ -154,7 +161,7 @@ impl Reading<'_> {
                     false => Says::Nothing,
                 })
             }
-            Role::Label if OURS.mentions_unbuilt(value) => Says::Unknown,
+            Role::Label if mentions_unbuilt(&self.heading, value) => Says::Unknown,
             Role::Label => Says::Nothing,
             Role::Unread => Says::Unknown,
         }

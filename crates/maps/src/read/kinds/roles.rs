@@ -1,7 +1,7 @@
 //! Who reads a column: its publisher's schema, our own words, something else of the import, or nobody.
 
 use super::census::{Census, FOLDER, Values};
-use super::reading::{CABLE_KEYS, Role};
+use super::reading::{CABLE_KEYS, Role, mentions_unbuilt};
 use crate::read::dates::Day;
 use crate::read::gis::{Fields, Purpose, RAILS, WATERS};
 use crate::read::ledger::Account;
@@ -100,7 +100,11 @@ pub fn of(
         // As a plan has it.
         "kind" if is_cable && values.all().all(|own| own == "cable") => None,
         "layer" if values.all().flat_map(Fields::items).all(|own| own.parse::<f64>().is_ok()) => None,
-        _ if has_heading(&ours.plain, heading) || has_heading(ours.of(purpose), heading) => None,
+        // A merged layer's `source` or `path` is often all that tells a design from what was surveyed.
+        _ if has_heading(&ours.plain, heading) => {
+            (is_cable && values.all().any(|own| mentions_unbuilt(heading, own))).then_some(Role::Label)
+        }
+        _ if has_heading(ours.of(purpose), heading) => None,
         _ if purpose == Purpose::Roads && is_of_ends() => None,
         _ => unread().filter(|_| !values.all().all(is_read) && !setting.hints.columns.names(heading)),
     }
