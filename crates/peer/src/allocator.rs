@@ -1,16 +1,23 @@
-//! The system's allocator, set up for a process that only solves (journal/root-of-a-region.md) or that works on maps.
+//! The system's allocator, until a process with memory to spare begins a large piece of work. Then it is mimalloc.
 //!
-//! A solver's passes over a large map make and drop arrays of many megabytes. A peer must give memory back to stay within
-//! its budget, so it takes only the huge pages, and only if that is large.
+//! A solver's threads make and drop arrays of many megabytes, and the system's allocator hands each back to the kernel
+//! (journal/allocator.md). But mimalloc doubles an idle peer's memory, and reserves addresses by the gibibyte.
 
 use crate::refused::insist;
-use libmimalloc_sys::{mi_any_heap_contains, mi_cfree, mi_malloc_aligned, mi_zalloc_aligned};
+use libmimalloc_sys::{
+    mi_any_heap_contains, mi_cfree, mi_collect, mi_malloc_aligned, mi_realloc_aligned, mi_zalloc_aligned,
+};
 use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 const HUGE_PAGE: usize = 2 << 20;
+/// A solver's larger blocks stay with the system, which can grow them without a copy, and takes them back at once.
+const LARGEST_OF_A_SOLVER: usize = 64 << 20;
+/// A smaller budget could not spare what huge pages and mimalloc leave unused.
+pub(crate) const AMPLE_BUDGET: u64 = 8 << 30;
 
-static IS_FOR_MAPS: AtomicBool = AtomicBool::new(false);
+/// Smaller blocks are mimalloc's, unless they are older. So it must never fall.
+static LEAST_OF_THE_SYSTEM: AtomicUsize = AtomicUsize::new(0);
 static WANTS_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
 
 pub struct Allocator;
@@ -22,10 +29,10 @@ impl Allocator {
     }
 
     /// A map is tens of millions of small blocks, which one thread makes and another frees. The system's allocator locks a heap
-    /// for that, so from now on they come from mimalloc (journal/plans-on-all-threads.md). That holds more memory than a peer can spare.
+    /// for that, so from now on they come from mimalloc (journal/plans-on-all-threads.md).
     pub fn suit_maps() {
         Self::use_huge_pages();
-        IS_FOR_MAPS.store(true, Relaxed);
+        LEAST_OF_THE_SYSTEM.fetch_max(HUGE_PAGE, Relaxed);
     }
 
     /// The same, for threads that each make and drop one district's arrays after another. The system's allocator would let each
@@ -42,8 +49,10 @@ impl Allocator {
     /// To be called before any thread is started.
     pub fn suit_a_solver(threads: usize) {
         Self::use_huge_pages();
-        // One thread's work still passes from one of the system's threads to another, and each would have a heap of its own.
-        if threads == 1 {
+        if crate::budget::available() >= AMPLE_BUDGET {
+            suit_large_jobs();
+        } else if threads == 1 {
+            // One thread's work still passes from one of the system's threads to another, and each would have a heap of its own.
             limit_heaps(1);
             #[cfg(all(target_os = "linux", target_env = "gnu"))]
             #[expect(unsafe_code, reason = "these take no pointer, and lock the allocator")]
@@ -52,6 +61,23 @@ impl Allocator {
                 libc::mallopt(libc::M_TRIM_THRESHOLD, 256 << 20);
             }
         }
+    }
+}
+
+/// For a process with an [`AMPLE_BUDGET`].
+pub(crate) fn suit_large_jobs() {
+    LEAST_OF_THE_SYSTEM.fetch_max(LARGEST_OF_A_SOLVER, Relaxed);
+}
+
+/// Both allocators keep much of what was freed until they are asked.
+pub(crate) fn return_freed_memory() {
+    #[expect(unsafe_code, reason = "they take no pointer, and any thread may call them at any time")]
+    unsafe {
+        if may_be_mimallocs(0) {
+            mi_collect(true);
+        }
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        libc::malloc_trim(0);
     }
 }
 
@@ -80,7 +106,7 @@ fn advised(block: *mut u8, size: usize) -> *mut u8 {
             let (start, end) = (block.addr(), block.addr() + libc::malloc_usable_size(block.cast()));
             let page = libc::sysconf(libc::_SC_PAGESIZE) as usize;
             // Advice for only a part splits the block's mapping, and it is then copied whenever it grows.
-            let pages = match IS_FOR_MAPS.load(Relaxed) {
+            let pages = match may_be_mimallocs(0) {
                 true => start / page * page..end.next_multiple_of(page),
                 false => start.next_multiple_of(HUGE_PAGE)..end / HUGE_PAGE * HUGE_PAGE,
             };
@@ -90,10 +116,9 @@ fn advised(block: *mut u8, size: usize) -> *mut u8 {
     block
 }
 
-/// Whether such a block may be mimalloc's.
 #[inline]
-fn is_small_of_a_map(size: usize) -> bool {
-    IS_FOR_MAPS.load(Relaxed) && size < HUGE_PAGE
+fn may_be_mimallocs(size: usize) -> bool {
+    size < LEAST_OF_THE_SYSTEM.load(Relaxed)
 }
 
 #[expect(
@@ -102,14 +127,14 @@ fn is_small_of_a_map(size: usize) -> bool {
 )]
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        match is_small_of_a_map(layout.size()) {
+        match may_be_mimallocs(layout.size()) {
             true => insist(|| unsafe { mi_malloc_aligned(layout.size(), layout.align()).cast() }),
             false => advised(insist(|| unsafe { System.alloc(layout) }), layout.size()),
         }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        match is_small_of_a_map(layout.size()) {
+        match may_be_mimallocs(layout.size()) {
             true => insist(|| unsafe { mi_zalloc_aligned(layout.size(), layout.align()).cast() }),
             false => advised(insist(|| unsafe { System.alloc_zeroed(layout) }), layout.size()),
         }
@@ -117,8 +142,10 @@ unsafe impl GlobalAlloc for Allocator {
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         unsafe {
-            if !(is_small_of_a_map(layout.size()) && mi_any_heap_contains(block.cast())) {
+            if !(may_be_mimallocs(layout.size()) && mi_any_heap_contains(block.cast())) {
                 return advised(insist(|| System.realloc(block, layout, size)), size);
+            } else if may_be_mimallocs(size) {
+                return insist(|| mi_realloc_aligned(block.cast(), size, layout.align()).cast());
             }
             let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
             if !new.is_null() {
@@ -130,7 +157,7 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if !(is_small_of_a_map(layout.size()) && unsafe { mi_cfree(block.cast()) }) {
+        if !(may_be_mimallocs(layout.size()) && unsafe { mi_cfree(block.cast()) }) {
             unsafe { System.dealloc(block, layout) }
         }
     }
@@ -143,13 +170,16 @@ fn blocks_of_either_allocator_keep_their_bytes_as_they_grow_and_shrink() {
     unsafe {
         let earlier = Allocator.alloc_zeroed(layout(8));
         Allocator::suit_maps();
-        for mut block in [earlier, Allocator.alloc_zeroed(layout(8))] {
+        let later = Allocator.alloc_zeroed(layout(8));
+        for mut block in [earlier, later, Allocator.alloc_zeroed(layout(8))] {
             *block.cast::<u64>() += 77;
             for sizes in [8, 900, 3 * HUGE_PAGE, 40 * HUGE_PAGE, 100, 16].windows(2) {
                 block = Allocator.realloc(block, layout(sizes[0]), sizes[1]);
                 assert_eq!(*block.cast::<u64>(), 77);
                 *block.add(sizes[1] - 1) = 1;
             }
+            suit_large_jobs();
+            return_freed_memory();
             Allocator.dealloc(block, layout(16));
         }
     }

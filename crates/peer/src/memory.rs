@@ -4,6 +4,8 @@
 //! such as parsing, first takes [`Room`]. Workers can be stopped, so they are only watched, but for their
 //! [largest steps](search::with_room). So are the [`Lodgers`], which give way to both.
 
+pub(crate) use crate::allocator::return_freed_memory;
+use crate::allocator::{AMPLE_BUDGET, suit_large_jobs};
 pub use crate::budget::{LEAST_BUDGET, MIB, available};
 use crate::lodgers::Lodgers;
 use crate::program;
@@ -23,6 +25,8 @@ const WHILE_SHORT: Duration = Duration::from_millis(50);
 const PAGES_KEPT: Duration = Duration::from_secs(2);
 /// A solver's step below this is only watched, since asking the system takes longer.
 pub(crate) const SMALL_STEP: u64 = MIB;
+/// A job with such a step takes far more than the quicker allocator does.
+const LARGE_STEP: u64 = 8 * MIB;
 
 /// Of the limit. A user's requests may hold more, but give that up to whoever finds no room.
 const SHARE_FRACTION: u64 = 8;
@@ -62,13 +66,10 @@ pub fn mebibytes(bytes: u64) -> Mib {
     Mib::try_from(bytes.div_ceil(MIB)).unwrap_or(Mib::MAX)
 }
 
-/// A smaller peer could not spare what they leave unused.
-const HUGE_PAGES_LEAST_BUDGET: u64 = 8192 * MIB;
-
 impl Memory {
     pub fn new(budget: u64) -> Arc<Self> {
         keep_little_freed_memory(budget);
-        if budget >= HUGE_PAGES_LEAST_BUDGET {
+        if budget >= AMPLE_BUDGET {
             crate::allocator::ask_for_huge_pages();
         }
         let (allows_for_a_fleet, promised, rooms, steps, lodgers) = Default::default();
@@ -183,6 +184,9 @@ impl Memory {
 
     /// A step that does not fit has the same effects as if it had been taken.
     fn room_for_step(self: &Arc<Self>, bytes: u64, events: &mpsc::Sender<Event>) -> Option<Step> {
+        if bytes >= LARGE_STEP && self.budget >= AMPLE_BUDGET {
+            suit_large_jobs();
+        }
         self.steps.fetch_add(bytes, Ordering::Relaxed);
         let step = Step { memory: self.clone(), bytes };
         while !self.can_spare(self.promised() + self.steps()) {
@@ -289,15 +293,6 @@ pub fn keep_little_freed_memory(budget: u64) {
             libc::mallopt(libc::M_TRIM_THRESHOLD, most as i32);
             libc::mallopt(libc::M_MMAP_THRESHOLD, most as i32 / 2);
         }
-    }
-}
-
-/// The GNU allocator keeps much of what was freed until it is asked.
-pub(crate) fn return_freed_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[expect(unsafe_code, reason = "it takes no pointer, and any thread may call it at any time")]
-    unsafe {
-        libc::malloc_trim(0);
     }
 }
 
