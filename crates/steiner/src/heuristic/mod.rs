@@ -1,6 +1,8 @@
 //! Ways to find good trees quickly. They prove nothing.
 
 mod branches;
+mod closure;
+pub(crate) mod fusion;
 pub(crate) mod gaps;
 mod homes;
 mod insertion;

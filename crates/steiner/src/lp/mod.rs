@@ -13,6 +13,7 @@ mod cut_lp;
 mod descent;
 mod differences;
 pub mod digraph;
+mod evening;
 mod exact_dual;
 mod falling;
 mod farthest_first;

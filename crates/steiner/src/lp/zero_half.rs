@@ -4,6 +4,8 @@
 //! right-hand side is odd needs an odd variable, so it is violated if its odd variables add up to less than one.
 //! Arcs at 0 or 1 drop out, so each fractional place is worked on by itself, and their gains add up.
 
+use super::digraph::Arc;
+use super::evening::Evening;
 use super::parity::System;
 use super::pools::Pools;
 use super::row::{Kind, Row};
@@ -19,7 +21,7 @@ use std::num::NonZeroU32;
 /// Violated cuts that follow from `rows`, and so hold wherever they do. They list about `most_arcs` in all.
 pub(super) fn violated_cuts(
     rows: &[&Row],
-    (values, pools): (&[f64], &Pools),
+    (values, pools, evening): (&[f64], &Pools, Option<Evening>),
     most_arcs: usize,
     random: &mut impl Rng,
     effort: &mut Effort,
@@ -31,7 +33,7 @@ pub(super) fn violated_cuts(
         for parts in system.odd_sums(&mut random, effort) {
             effort.spend(parts.iter().map(|&row| 30 * rows[row].arcs().len() as u64).sum());
             let parts = || parts.iter().map(|&row| rows[row]);
-            let evening = pools.evening(parts());
+            let evening = evening.map_or_else(Vec::new, |evening| evening.rows(odd_arcs(parts())));
             let mut cut = halve(parts().chain(&evening), values);
             let violation = -cut.slack(values);
             if violation > ZERO_HALF_LEAST_VIOLATION {
@@ -83,6 +85,12 @@ fn equations<'a>(
         }
     }
     (system, taken)
+}
+
+fn odd_arcs<'a>(rows: impl Iterator<Item = &'a Row>) -> Vec<Arc> {
+    let mut arcs = Vec::from_iter(rows.flat_map(Row::arcs).copied());
+    arcs.sort_unstable();
+    arcs.chunk_by(Arc::eq).filter(|same| same.len() % 2 == 1).map(|same| same[0]).collect()
 }
 
 /// Half the sum of the rows, rounded. It is valid whatever the rows and the values are.

@@ -190,20 +190,22 @@ pub(crate) const ZERO_HALF_CREEP: f64 = 3e-3;
 /// One round adds at most this share of the other rows' size in such cuts.
 pub(crate) const ZERO_HALF_SHARE: f64 = 0.15;
 /// A row about one vertex is offered to them if its slack is below this.
-pub(crate) const ZERO_HALF_TIGHT_SLACK: f64 = 0.05;
+pub(crate) const ZERO_HALF_TIGHT_SLACK: f64 = 0.3;
 /// Arcs of a chain whose values differ by less are one variable.
 pub(crate) const ZERO_HALF_POOL_WIDTH: f64 = 0.01;
+/// Two odd arcs are rounded together across at most so many junctions.
+pub(crate) const EVENING_MOST_JUNCTIONS: usize = 8;
 /// The elimination is done this often, each time in another order.
 pub(crate) const ZERO_HALF_PASSES: usize = 3;
 /// An arc this close to 0 or 1 is left out of the elimination.
 pub(crate) const ZERO_HALF_NEGLIGIBLE: f32 = 0.002;
 /// A row with more slack than this is left out. Each other one counts as having a little more, to keep sums short.
 pub(crate) const ZERO_HALF_MOST_SLACK: f32 = 0.3;
-pub(crate) const ZERO_HALF_EXTRA_SLACK: f32 = 0.01;
+pub(crate) const ZERO_HALF_EXTRA_SLACK: f32 = 0.02;
 /// A cut is kept if it is violated by this much.
-pub(crate) const ZERO_HALF_LEAST_VIOLATION: f64 = 0.1;
+pub(crate) const ZERO_HALF_LEAST_VIOLATION: f64 = 0.05;
 /// Each value is misjudged by a factor of up to this, so that two eliminations differ.
-pub(crate) const PARITY_NOISE: f32 = 5.0;
+pub(crate) const PARITY_NOISE: f32 = 100.0;
 /// A smaller variable goes into the sketch, with one bit for each so much of its value.
 pub(crate) const PARITY_LEAST_ELIMINATED: f32 = 0.02;
 pub(crate) const PARITY_BIT_VALUE: f32 = 0.01;
@@ -211,6 +213,6 @@ pub(crate) const PARITY_SKETCH_WORDS: usize = 4;
 /// A sum is dropped once it has this many variables and bits.
 pub(crate) const PARITY_LONGEST_SUM: usize = 80;
 /// A sum is wanted if its variables add up to less than this.
-pub(crate) const PARITY_MOST_VALUE: f32 = 0.7;
+pub(crate) const PARITY_MOST_VALUE: f32 = 0.9;
 /// Sums of much the same equations give much the same cut, so an equation serves in about this many.
 pub(crate) const PARITY_MOST_USES: usize = 3;

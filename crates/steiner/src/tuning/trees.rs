@@ -26,7 +26,7 @@ pub(crate) const KEY_VERTEX_MOST_PIECES: usize = 256;
 
 /// It stands in for the other moves if this share of the vertices lie within streets.
 pub(crate) const STREETS_LEAST_POINT_SHARE: f64 = 0.25;
-/// After its first tree it waits for this shortfall of the cuts. Until then each round outdates the last one's tree.
+/// After its first tree, rounding waits for this shortfall of the cuts. Until then each round outdates the last one's tree.
 pub(crate) const STREETS_SHORTFALL: f64 = 0.05;
 /// A site with more edges has a reach.
 pub(crate) const GAPS_WIDEST_SITE: usize = 6;
@@ -47,6 +47,18 @@ pub(crate) const GAPS_LONGEST_SPAN: usize = 32;
 pub(crate) const GAPS_MOST_WORK_PER_EDGE: u64 = 3000;
 /// For reading the graph and writing the tree.
 pub(crate) const GAPS_WORK_PER_EDGE: u64 = 60;
+
+// ---- finding trees: fusing two
+
+/// For reading the trees and writing theirs, and the most for its minimum cuts.
+pub(crate) const FUSION_WORK_PER_EDGE: u64 = 40;
+pub(crate) const FUSION_MOST_WORK_PER_EDGE: u64 = 1000;
+
+/// Along streets, samples of the dispute get this share of the LP's work, and end after so many in a row that gain nothing.
+pub(crate) const SAMPLES_SHARE: f64 = 0.3;
+pub(crate) const SAMPLES_MOST_MISSES: u32 = 4;
+/// Each misjudges a street by a factor of up to e to this power.
+pub(crate) const SAMPLES_NOISE: f64 = 1.0;
 
 // ---- finding trees: beside a search
 
@@ -72,6 +84,8 @@ pub(crate) const SUPPORT_FURTHER_TERMINALS: u64 = 1000;
 pub(crate) const SUPPORT_FIRST_OFFER_WORK: u64 = if cfg!(test) { 100_000 } else { 1_000_000_000 };
 /// A search of it that the LP must wait for gets this share of that work.
 pub(crate) const SUPPORT_SHARE: f64 = 0.3;
+/// Along streets, a larger dispute is left to the samples.
+pub(crate) const SUPPORT_MOST_STREET_EDGES: usize = 3000;
 /// Among long chains the tree is first patched once the cuts fall short by less than the first, and then by the second.
 pub(crate) const PATCH_SHORTFALLS: [f64; 2] = [0.02, 0.002];
 /// The least difference from the tree that puts a street in a window, before the cuts are in and after.
@@ -79,13 +93,9 @@ pub(crate) const PATCH_TOLERANCES: [f64; 2] = [0.1, 0.03];
 /// All streets that differ by this much are one more window, wherever they lie.
 pub(crate) const PATCH_FAR_TOLERANCE: f64 = 0.7;
 /// A window has at most so many such streets. Smaller ones are solved exactly, but cannot move a whole comb of cables.
-/// The first is for sites with drops, and the second for long chains.
-pub(crate) const PATCH_MOST_STREETS: [usize; 2] = [150, 600];
-/// With drops, smaller windows and smaller graphs are left to the search of the whole support.
-pub(crate) const PATCH_FEWEST_STREETS: usize = if cfg!(test) { 1 } else { 20 };
-pub(crate) const PATCH_FEWEST_EDGES: usize = if cfg!(test) { 500 } else { 15_000 };
+pub(crate) const PATCH_MOST_STREETS: usize = 600;
 /// For each edge of its graph. That pays for a root and a few dives.
-pub(crate) const PATCH_WORK_PER_EDGE: [u64; 2] = [30_000, 10_000];
+pub(crate) const PATCH_WORK_PER_EDGE: u64 = 10_000;
 /// All windows as one graph may still gain in a city. In a region that took a third of the time, and gained nothing.
 pub(crate) const SUPPORT_MOST_WORK_AFTER_PATCHES: u64 = 500_000_000;
 /// A dive begins once the cuts fall short by less than this.

@@ -198,6 +198,11 @@ impl CutLp {
         Survey { digraph, chains, values, tree: &self.arcs_of(graph, tree) }.windows(extent, seed)
     }
 
+    /// A number that the edges of one street share. All drops share another.
+    pub fn street_of(&self, edge: u32) -> u32 {
+        self.chains.as_ref().and_then(|chains| chains.chain_of(2 * edge)).map_or(u32::MAX, |chain| chain / 2)
+    }
+
     /// The number of nonzeros.
     pub fn size(&self) -> usize {
         self.rows.iter().map(|row| row.arcs().len()).sum()

@@ -4,6 +4,7 @@ use super::CutLp;
 use super::state::{Round, Violated};
 use crate::effort::Effort;
 use crate::graph::Vertex;
+use crate::lp::evening::Evening;
 use crate::lp::pools::Pools;
 use crate::lp::row::{Kind, Row, reduced_costs, tight_at_vertices, violated_at_vertices};
 use crate::lp::visits::Visits;
@@ -160,6 +161,8 @@ impl CutLp {
         let size: usize = self.rows.iter().filter(is_plain).map(|row| row.arcs().len()).sum();
         let most_arcs = (ZERO_HALF_SHARE * size as f64) as usize;
         let rows: Vec<_> = others.chain(&tight).collect();
-        zero_half::violated_cuts(&rows, (values, &pools), most_arcs, random, effort)
+        let evening =
+            chains.map(|chains| Evening { digraph: &self.digraph, chains, values, feeds: self.feeds });
+        zero_half::violated_cuts(&rows, (values, &pools, evening), most_arcs, random, effort)
     }
 }

@@ -15,6 +15,8 @@ pub(super) struct Dispute {
     pub graph: Graph,
     /// Which of its vertices the best tree has.
     pub in_tree: Vec<bool>,
+    /// For each of its edges, that of the whole graph.
+    pub origins: Vec<EdgeId>,
     /// For each vertex of the whole graph, whether it is taken for granted, and its number here.
     is_agreed: Vec<bool>,
     numbers: Vec<Vertex>,
@@ -53,7 +55,7 @@ impl Dispute {
         }
 
         let (mut numbers, mut vertices, mut edges) = (vec![NOWHERE; inside.len()], vec![], vec![]);
-        for (edge, _) in whole.edges().iter().zip(kept).filter(|pair| pair.1) {
+        for (origin, edge) in (0..).zip(whole.edges()).filter(|pair| kept[pair.0 as usize]) {
             let mut number = |end: Vertex| {
                 if numbers[end as usize] == NOWHERE {
                     numbers[end as usize] = vertices.len() as Vertex;
@@ -64,16 +66,18 @@ impl Dispute {
             let ends = edge.ends.map(|end| sets.find(end));
             if ends[0] != ends[1] {
                 let [a, b] = ends.map(&mut number);
-                edges.push(Edge { ends: [a.min(b), a.max(b)], cost: edge.cost });
+                edges.push((Edge { ends: [a.min(b), a.max(b)], cost: edge.cost }, origin as EdgeId));
             }
         }
-        edges.sort_unstable_by_key(|edge| (edge.ends, edge.cost));
-        edges.dedup_by_key(|edge| edge.ends);
+        edges.sort_unstable_by_key(|(edge, _)| (edge.ends, edge.cost));
+        edges.dedup_by_key(|(edge, _)| edge.ends);
+        let (edges, origins) = edges.into_iter().unzip();
         let terminals = || (0..).zip(&vertices).filter(|&(_, &vertex)| is_agreed[vertex as usize]);
         let graph = Graph::new(vertices.len(), edges, terminals().map(|pair| pair.0).collect())
             .with_roles(terminals().map(|(number, &vertex)| (number, whole.role(vertex))));
         Self {
             graph,
+            origins,
             in_tree: vertices.iter().map(|&vertex| inside[vertex as usize]).collect(),
             is_agreed,
             numbers,

@@ -3,10 +3,12 @@
 mod dispute;
 mod dive;
 mod errand;
+mod guide;
 mod heuristic;
 mod patches;
 mod patchwork;
 mod paths;
+mod samples;
 mod support;
 
 use super::incumbent::Incumbent;
@@ -15,10 +17,7 @@ use crate::graph::Graph;
 use crate::lp::{CutLp, Rivals};
 use crate::nested::NewSolver;
 use crate::share::Background;
-use crate::tuning::{
-    ENDGAME_PATCHED_SHARE, ENDGAME_TREE_FACTOR, ERRAND_MOST_THREADS, PATCH_FEWEST_EDGES,
-    ROUNDING_LONGEST_WAIT, ROUNDING_WAIT_SHARE,
-};
+use crate::tuning::{ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, ROUNDING_LONGEST_WAIT, ROUNDING_WAIT_SHARE};
 use crate::{Settings, tasks};
 use dive::Dive;
 use errand::{Errand, Sent};
@@ -102,7 +101,7 @@ impl Rounding {
         self.paths.take(input, beside, held, effort);
         self.dive.take(input, beside, held, effort);
         self.support.take(input, beside, held, effort);
-        if self.needs_patches(graph, relaxation) {
+        if relaxation.has_long_chains() {
             self.patches.take(input, beside.filter(|_| !Patches::fill_all_threads(relaxation)), held, effort);
         }
         // The sweeps go on meanwhile, and a tree that came a round late would rule out far less.
@@ -116,14 +115,6 @@ impl Rounding {
         {
             self.catch_up(graph, held, effort);
         }
-    }
-
-    /// In a dense grid of streets the dispute is one block, in which a search of the whole support never gets far.
-    fn needs_patches(&self, graph: &Graph, relaxation: &CutLp) -> bool {
-        relaxation.has_long_chains()
-            || self.support.heuristic.is_swamped
-                && graph.edges().len() >= PATCH_FEWEST_EDGES
-                && !relaxation.digraph.is_swept
     }
 
     /// Waits for a better tree, or for the end of those that seek one. An LP that has outrun them would take their lag
@@ -153,14 +144,16 @@ impl Rounding {
         let input = Input { graph, relaxation: &rivals.all, solver: self.solver, earned: work, stop: None };
         self.beside.iter().for_each(|(_, found)| found.exchange(held));
         let cutoff = held.cutoff();
+        if rivals.all.is_along_streets() {
+            self.paths.heuristic.run(Input { earned: work / 2, ..input }, held, effort);
+            if held.cutoff() < cutoff {
+                return;
+            }
+        }
         if let Some(relaxation) = &rivals.likeliest {
             self.support.heuristic.at_once().run(Input { relaxation, ..input }, held, effort);
         }
-        self.patches.earned += work;
-        let is_earned = rivals.all.has_long_chains()
-            || self.patches.heuristic.is_earned(self.patches.earned / ENDGAME_TREE_FACTOR);
-        if self.needs_patches(graph, &rivals.all) && is_earned {
-            self.patches.earned = 0;
+        if rivals.all.has_long_chains() {
             self.patches.heuristic.run(input, held, effort);
         }
         if (cutoff.saturating_sub(held.cutoff()) as f64) < ENDGAME_PATCHED_SHARE * gap {

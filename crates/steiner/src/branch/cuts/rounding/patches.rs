@@ -1,7 +1,6 @@
-//! The search of the LP's support among long chains, or where it is too hard as a whole: each window in dispute is solved
-//! by itself.
+//! The search of the LP's support among long chains: each window in dispute is solved by itself.
 //!
-//! As one graph, their doubts would multiply. See `journal/patches.md` and `journal/large-areas.md`.
+//! As one graph, their doubts would multiply. See `journal/patches.md`.
 
 use super::heuristic::{Heuristic, Input};
 use super::patchwork::Patchwork;
@@ -12,8 +11,8 @@ use crate::heuristic::Tree;
 use crate::lp::{CutLp, Extent, Window};
 use crate::share::{self, lock};
 use crate::tuning::{
-    PATCH_FAR_TOLERANCE, PATCH_FEWEST_STREETS, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES,
-    PATCH_WORK_PER_EDGE, REACH_REGION_SIZE, WORK_PER_VISIT,
+    PATCH_FAR_TOLERANCE, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES, PATCH_WORK_PER_EDGE,
+    REACH_REGION_SIZE, WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -35,10 +34,6 @@ impl Patches {
         Self { settings, pause: 0, misses: 0, passes: 0 }
     }
 
-    pub fn is_earned(&self, work: u64) -> bool {
-        work >= self.pause
-    }
-
     pub fn fill_all_threads(relaxation: &CutLp) -> bool {
         relaxation.size() > REACH_REGION_SIZE
     }
@@ -50,7 +45,7 @@ impl Heuristic for Patches {
     fn is_due(&self, Input { relaxation, earned, .. }: Input, cutoff: Cost) -> bool {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::LpSupport)
-            && self.is_earned(earned)
+            && earned >= self.pause
             && relaxation.shortfall < PATCH_SHORTFALLS[usize::from(self.passes > 0)]
             && (relaxation.has_focused() || relaxation.saddle_value + 0.5 < cutoff as f64)
     }
@@ -66,24 +61,26 @@ impl Heuristic for Patches {
             return;
         }
         self.passes += 1;
-        let is_long = relaxation.has_long_chains();
-        let most_streets = PATCH_MOST_STREETS[usize::from(is_long)];
         let windows = |tree: &Tree, tolerance| {
-            relaxation.windows(graph, tree, Extent { tolerance, most_streets }, self.passes)
+            relaxation.windows(
+                graph,
+                tree,
+                Extent { tolerance, most_streets: PATCH_MOST_STREETS },
+                self.passes,
+            )
         };
-        let (first, mut near) =
+        let (first, near) =
             (best.cost, windows(&best, PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]));
-        near.retain(|window| is_long || window.own.len() >= PATCH_FEWEST_STREETS);
         let best = self.patch(input, best, near, effort);
         // The tree may cross a river at one end of the town, and the LP at the other.
-        let far = is_long.then(|| windows(&best, PATCH_FAR_TOLERANCE).into_iter().reduce(Window::join));
+        let far = windows(&best, PATCH_FAR_TOLERANCE).into_iter().reduce(Window::join);
         let second = best.cost;
-        let best = self.patch(input, best, Vec::from_iter(far.flatten()), effort);
+        let best = self.patch(input, best, Vec::from_iter(far), effort);
         let work = effort.spent() - before;
         tracing::trace!(work, near = first - second, far = second - best.cost, "patches");
         self.misses = if best.cost < first { 0 } else { self.misses + 1 };
         self.pause = work.saturating_mul(2u64.saturating_pow(self.misses));
-        held.offer(best);
+        held.fuse(graph, best, effort);
     }
 }
 
@@ -107,11 +104,10 @@ impl Patches {
     fn solve(
         &self,
         patchwork: &Patchwork,
-        Input { relaxation, solver, .. }: Input,
+        Input { solver, .. }: Input,
         effort: &mut Effort,
     ) -> Vec<(usize, Vec<EdgeId>)> {
         let settings = self.settings.without([Technique::LpSupport]).with_assurance(Assurance::Plain);
-        let work_per_edge = PATCH_WORK_PER_EDGE[usize::from(relaxation.has_long_chains())];
         let queue = Mutex::new(0..patchwork.count());
         let shares = effort.share(0..effort.threads().min(patchwork.count()), |_, effort| {
             let (mut solved, mut work) = (vec![], 0);
@@ -123,7 +119,7 @@ impl Patches {
                         cutting.graph.edges().len() as u64,
                     );
                     solver.start_from(&cutting.in_tree);
-                    solver.run_in_pool(work_per_edge * size, stop);
+                    solver.run_in_pool(PATCH_WORK_PER_EDGE * size, stop);
                     work += solver.work() + 5 * WORK_PER_VISIT * size;
                     solved.push((index, cutting.in_the_whole(solver.best_edges())));
                 }

@@ -2,13 +2,16 @@
 //! but wrong somewhere.
 
 use super::Incumbent;
+use super::guide::Guide;
 use super::heuristic::{Heuristic, Input};
+use super::samples::best_of_samples;
 use crate::effort::Effort;
-use crate::graph::{EdgeId, Graph};
-use crate::heuristic::{self, Tree, shortest_paths};
-use crate::hub::Hub;
+use crate::graph::Graph;
+use crate::heuristic::{self, Tree};
 use crate::lp::CutLp;
-use crate::tuning::{LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, STREETS_SHORTFALL, WORK_PER_VISIT};
+use crate::tuning::{
+    LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, SAMPLES_SHARE, STREETS_SHORTFALL, WORK_PER_VISIT,
+};
 use crate::{Settings, Technique};
 use search::Cost;
 
@@ -37,12 +40,21 @@ impl Heuristic for Paths {
             && input.earned >= LP_WORK_PER_ROUNDING * WORK_PER_VISIT * input.graph.edges().len() as u64
     }
 
-    fn run(&mut self, Input { graph, relaxation, .. }: Input, held: &mut dyn Incumbent, effort: &mut Effort) {
+    fn run(&mut self, input: Input, held: &mut dyn Incumbent, effort: &mut Effort) {
+        let Input { graph, relaxation, earned, .. } = input;
         self.calls += 1;
-        let Some(mut tree) = follow_values(graph, relaxation, self.calls, effort) else { return };
         // Every corner that holds a site ends a key path, so there is nothing to exchange along a chain.
         let may_gain = self.settings.uses(Technique::Heuristics) && !relaxation.has_long_chains();
-        if may_gain && relaxation.is_along_streets() {
+        let is_sampled = may_gain && relaxation.is_along_streets();
+        if is_sampled && relaxation.shortfall < STREETS_SHORTFALL {
+            let work = (SAMPLES_SHARE * earned as f64) as u64;
+            if let Some(tree) = best_of_samples(input, &held.tree(), (self.calls, work), effort) {
+                held.fuse(graph, tree, effort);
+            }
+            return;
+        }
+        let Some(mut tree) = follow_values(graph, relaxation, self.calls, effort) else { return };
+        if is_sampled {
             tree = heuristic::gaps::improve(graph, &tree, effort).unwrap_or(tree);
         } else if may_gain && self.calls >= self.next_local_search {
             effort.spend(LOCAL_SEARCH_WORK_PER_EDGE * graph.edges().len() as u64);
@@ -52,42 +64,19 @@ impl Heuristic for Paths {
             self.misses = if is_far { self.misses + 1 } else { 0 };
             self.next_local_search = self.calls + 2 + self.misses;
         }
-        held.offer(tree);
+        held.fuse(graph, tree, effort);
     }
 }
 
-/// A shortest-path tree in which an edge is the cheaper the more the LP uses it.
 pub(super) fn follow_values(
     graph: &Graph,
     relaxation: &CutLp,
     turn: usize,
     effort: &mut Effort,
 ) -> Option<Tree> {
+    let Some(inside) = relaxation.grow_tree(turn, effort) else {
+        return Guide { relaxation, turn, noise: 0.0 }.follow(graph, |edge| edge, effort);
+    };
     effort.spend(WORK_PER_VISIT * graph.edges().len() as u64);
-    if let Some(inside) = relaxation.grow_tree(turn, effort) {
-        let tree = Tree::spanning(graph, &inside)?;
-        let tree = heuristic::with_branches_that_pay(graph, tree);
-        return Some(tree);
-    }
-    let CutLp { values, digraph, .. } = relaxation;
-    let start = graph.terminals()[turn.wrapping_mul(0x9e37_79b1) % graph.terminals().len()];
-    let used = |edge: EdgeId| values[2 * edge as usize] + values[2 * edge as usize + 1];
-    let hub = digraph.with_prizes.as_deref().and_then(Hub::of);
-    let start = hub.as_ref().map_or(start, |hub| hub.vertex);
-    // Even a hundredth of its toll would have every site forgone before a hanging hub had hung.
-    let feeders = hub.iter().filter(|hub| hub.hangs()).flat_map(|hub| hub.feeders());
-    let hanging = feeders.map(|link| link.edge).max_by(|&a, &b| used(a).total_cmp(&used(b)));
-    let tree = shortest_paths::construct(graph, start, |tail, next| {
-        if digraph.is_leaf(tail) {
-            return next.cost.saturating_mul(1024);
-        } else if hanging == Some(next.edge) {
-            return 0;
-        }
-        // Even a hundredth of the way to a district may be more than any one prize in it. Pruning drops what does not pay.
-        let is_prize = hub.is_some_and(|hub| tail == hub.vertex && hub.is_site(next.vertex));
-        let scale = if is_prize && used(next.edge) < 0.5 { 1024.0 * 128.0 } else { 1024.0 };
-        (digraph.costs[next.edge as usize] as f64 * scale * (1.01 - used(next.edge).min(1.0))) as u64
-    })?;
-    let is_pruned_later = relaxation.is_along_streets() && hub.is_none();
-    Some(if is_pruned_later { tree } else { heuristic::with_branches_that_pay(graph, tree) })
+    Some(heuristic::with_branches_that_pay(graph, Tree::spanning(graph, &inside)?))
 }

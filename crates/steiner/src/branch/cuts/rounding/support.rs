@@ -8,7 +8,8 @@ use crate::effort::Effort;
 use crate::graph::TOO_DEAR;
 use crate::tuning::{
     LP_WORK_PER_ROUNDING, SUPPORT_FIRST_OFFER_WORK, SUPPORT_FIRST_PAUSE, SUPPORT_FURTHER_TERMINALS,
-    SUPPORT_MOST_WORK_AFTER_PATCHES, SUPPORT_SHARE, SWEEP_SUPPORT_SHARE, WORK_PER_VISIT,
+    SUPPORT_MOST_STREET_EDGES, SUPPORT_MOST_WORK_AFTER_PATCHES, SUPPORT_SHARE, SWEEP_SUPPORT_SHARE,
+    WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -19,13 +20,11 @@ pub(super) struct Support {
     pause: u64,
     /// The LP's work since the last search.
     saved: u64,
-    /// Whether the last search ran out of work on the narrowest neighbourhood.
-    pub is_swamped: bool,
 }
 
 impl Support {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, pause: SUPPORT_FIRST_PAUSE, saved: 0, is_swamped: false }
+        Self { settings, pause: SUPPORT_FIRST_PAUSE, saved: 0 }
     }
 
     pub fn at_once(self) -> Self {
@@ -40,6 +39,7 @@ impl Heuristic for Support {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::LpSupport)
             && !relaxation.has_long_chains()
+            && (!relaxation.is_along_streets() || relaxation.has_its_cuts())
             && earned > LP_WORK_PER_ROUNDING * WORK_PER_VISIT * graph.edges().len() as u64
             && (relaxation.is_nearly_feasible() || relaxation.is_well_swept())
             // Focused runs outpace the creep, whose thin values then lift the guess above the optimum.
@@ -69,7 +69,9 @@ impl Heuristic for Support {
             }
             let dispute = Dispute::new(graph, relaxation, &best, radius);
             let terminals = dispute.graph.terminals().len() as u64;
-            if terminals < 2 {
+            if terminals < 2
+                || relaxation.is_along_streets() && dispute.graph.edges().len() > SUPPORT_MOST_STREET_EDGES
+            {
                 return;
             } else if radius == 0 && relaxation.is_sweeping() {
                 left = (SWEEP_SUPPORT_SHARE * std::mem::take(&mut self.saved) as f64) as u64;
@@ -94,12 +96,12 @@ impl Heuristic for Support {
                     Some(stop) => solver.run_in_pool(budget, stop),
                     None => solver.run(budget, &|| effort.interrupted()),
                 }
-                dispute.settle(graph, &solver.best_edges()).into_iter().for_each(|tree| held.offer(tree));
+                dispute
+                    .settle(graph, &solver.best_edges())
+                    .into_iter()
+                    .for_each(|tree| held.fuse(graph, tree, effort));
                 let goes_on = !solver.is_finished() && !effort.interrupted();
                 budget = if goes_on { solver.work().min(left.saturating_sub(solver.work())) } else { 0 };
-            }
-            if radius == 0 {
-                self.is_swamped = !solver.is_finished();
             }
             let work = solver.work() + WORK_PER_VISIT * graph.edges().len() as u64;
             effort.spend(work);
