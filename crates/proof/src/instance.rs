@@ -15,14 +15,10 @@ use std::sync::{Arc, OnceLock};
 #[derive(Default)]
 pub struct Instance {
     pub(crate) hash: [u8; 32],
-    pub(crate) vertex_count: usize,
-    /// Sorted, lower end first, without loops, and only the cheapest of parallel edges.
-    pub(crate) edges: Vec<(Ends, Cost)>,
-    pub(crate) terminals: Vec<Vertex>,
-    /// Those that stand for groups and prizes.
-    pub(crate) leaves: Vec<Vertex>,
-    /// The file as it is written, unless it is plain, with the graph's offset and toll.
-    written: Option<(Sites, Cost, Cost)>,
+    /// The file as it is written, unless it is plain.
+    sites: Option<Sites>,
+    /// A country with a longest route never needs it.
+    plain: OnceLock<Plain>,
     /// A longest route, which the graph knows nothing of.
     routes: Option<Arc<Network>>,
     /// Nor does it know of protected sites.
@@ -51,32 +47,33 @@ impl Instance {
         let instance = Self { hash, routes, rings, places, kept, ..Self::default() };
         if sites.are_plain() {
             let Sites { vertex_count, edges, required, .. } = sites;
-            return Ok(Self { vertex_count, edges, terminals: required.into_iter().collect(), ..instance });
+            let terminals = required.into_iter().collect();
+            let plain = Plain { vertex_count, edges, terminals, ..Plain::default() };
+            return Ok(Self { plain: plain.into(), ..instance });
         }
-        Ok(instance.with(sites.as_plain(), sites))
+        let instance = Self { sites: Some(sites), ..instance };
+        instance.routes.is_none().then(|| instance.plain());
+        Ok(instance)
     }
 
-    fn with(
-        self,
-        Plain { vertex_count, edges, terminals, leaves, offset, toll }: Plain,
-        sites: Sites,
-    ) -> Self {
-        let (edges, written) = (simplified(edges), Some((sites, offset, toll)));
-        Self { vertex_count, edges, terminals, leaves, written, fingerprint: OnceLock::new(), ..self }
+    /// Its edges are sorted, lower end first, without loops, and only the cheapest of parallel ones.
+    pub(crate) fn plain(&self) -> &Plain {
+        self.plain
+            .get_or_init(|| self.sites.as_ref().map(|sites| tidied(sites.as_plain())).unwrap_or_default())
     }
 
     /// For a file whose tolls fit, but leave no room for a plan. Only the solver knows a plan, so it chooses, and its claim
     /// tells by the hash. Either graph has every optimum.
     #[must_use]
-    pub fn without_penalties(mut self) -> Self {
-        let Some(plain) = self.written.as_ref().and_then(|own| own.0.without_penalties()) else {
-            return self;
-        };
-        match self
-            .written
-            .take_if(|own| own.1 != plain.offset || self.edges != simplified(plain.edges.clone()))
-        {
-            Some((sites, ..)) => Self { hash: self.hash_without_penalties(), ..self }.with(plain, sites),
+    pub fn without_penalties(self) -> Self {
+        let differs = |own: &Plain| own.offset != self.plain().offset || own.edges != self.plain().edges;
+        match self.sites.as_ref().and_then(Sites::without_penalties).map(tidied).filter(differs) {
+            Some(plain) => Self {
+                hash: self.hash_without_penalties(),
+                plain: plain.into(),
+                fingerprint: OnceLock::new(),
+                ..self
+            },
             None => self,
         }
     }
@@ -87,12 +84,12 @@ impl Instance {
 
     /// The file as it is written, unless it is plain.
     pub(crate) fn sites(&self) -> Option<&Sites> {
-        self.written.as_ref().map(|written| &written.0)
+        self.sites.as_ref()
     }
 
     /// What a tree costs beyond its plan.
     pub(crate) fn offset(&self) -> Cost {
-        self.written.as_ref().map_or(0, |written| written.1)
+        self.plain().offset
     }
 
     pub fn hash(&self) -> [u8; 32] {
@@ -128,32 +125,32 @@ impl Instance {
 
     /// What the tree costs that stands for these of the file's edges, if they are a plan.
     pub fn cost_of_plan(&self, plan: &[Ends]) -> Checked<Cost> {
-        let Some((sites, offset, _)) = &self.written else { return self.cost_of(plan) };
-        let cost = sites.cost_of(plan, &|vertex| self.number(vertex))? + offset;
+        let Some(sites) = &self.sites else { return self.cost_of(plan) };
+        let cost = sites.cost_of(plan, &|vertex| self.number(vertex))? + self.offset();
         ensure!(cost < MAX_COST, "the plan costs too much");
         Ok(cost)
     }
 
     /// The edges of a tree that are the file's own.
     pub fn plan_of(&self, tree: &[Ends]) -> Vec<Ends> {
-        let Some((sites, _, toll)) = &self.written else { return tree.to_vec() };
+        let Some(sites) = &self.sites else { return tree.to_vec() };
         let is_written = |ends: &Ends| {
-            let toll = Cost::from(ends.iter().any(|end| sites.groups.contains(end))) * toll;
+            let toll = Cost::from(ends.iter().any(|end| sites.groups.contains(end))) * self.plain().toll;
             cost_among(&sites.edges, *ends)
-                .is_some_and(|cost| cost_among(&self.edges, *ends) == Some(cost + toll))
+                .is_some_and(|cost| cost_among(&self.plain().edges, *ends) == Some(cost + toll))
         };
         tree.iter().copied().filter(is_written).collect()
     }
 
     /// The cost of edges that form one tree with all the terminals.
     pub fn cost_of(&self, tree: &[Ends]) -> Checked<Cost> {
-        let mut sets = Sets::new(self.vertex_count);
-        let mut members = self.terminals.clone();
+        let mut sets = Sets::new(self.plain().vertex_count);
+        let mut members = self.plain().terminals.clone();
         let mut total = 0;
         for &[a, b] in tree {
             let name = || format!("edge {}-{}", u64::from(a) + 1, u64::from(b) + 1);
-            total +=
-                cost_among(&self.edges, [a, b]).ok_or_else(|| rejection!("the file has no {}", name()))?;
+            total += cost_among(&self.plain().edges, [a, b])
+                .ok_or_else(|| rejection!("the file has no {}", name()))?;
             ensure!(sets.join(a, b, 0), "{} closes a cycle", name());
             members.push(a);
             ensure!(total < MAX_COST, "the tree costs too much");
@@ -163,18 +160,23 @@ impl Instance {
     }
 
     pub(crate) fn fingerprint(&self) -> Fingerprint {
-        let terminals = || BTreeSet::from_iter(self.terminals.iter().copied()).into_iter();
-        *self.fingerprint.get_or_init(|| Fingerprint::of(self.edges.iter().copied(), terminals()))
+        let terminals = || BTreeSet::from_iter(self.plain().terminals.iter().copied()).into_iter();
+        *self.fingerprint.get_or_init(|| Fingerprint::of(self.plain().edges.iter().copied(), terminals()))
     }
 
     pub fn is_feasible(&self) -> bool {
         if let Some(rings) = self.rings() {
             return rings.is_feasible();
         }
-        let mut sets = Sets::new(self.vertex_count);
-        for &([a, b], _) in &self.edges {
+        let mut sets = Sets::new(self.plain().vertex_count);
+        for &([a, b], _) in &self.plain().edges {
             sets.join(a, b, 0);
         }
-        sets.holds_together(&self.terminals) && self.routes().is_none_or(|routes| routes.is_feasible())
+        sets.holds_together(&self.plain().terminals)
+            && self.routes().is_none_or(|routes| routes.is_feasible())
     }
+}
+
+fn tidied(plain: Plain) -> Plain {
+    Plain { edges: simplified(plain.edges), ..plain }
 }

@@ -1,6 +1,6 @@
 //! What a file lists, whatever its form. It refuses whatever might change the problem.
 
-use crate::network::{Edge, Limits, Network};
+use crate::network::{Edge, Limits, MANY_EDGES, Network};
 use crate::rejection::ensure;
 use crate::sites::Sites;
 use crate::trenches::Trenches;
@@ -14,8 +14,6 @@ pub(crate) const MAX_VERTICES: usize = 150_000_000;
 /// A file that declares more than this many vertices that it cannot have named keeps only those that it does name.
 const SPARE_VERTICES: usize = 1 << 16;
 pub(crate) const MAX_PLACES: i64 = 400;
-/// Fewer are sorted on the caller's own thread.
-const MANY_EDGES: usize = 1 << 20;
 
 /// The file's numbers, less one, of the vertices that were kept, unless all were.
 #[derive(Default)]

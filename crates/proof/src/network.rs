@@ -4,12 +4,24 @@ use crate::rejection::{ensure, rejection};
 use crate::sites::Sites;
 use crate::units::Ends;
 use crate::{Checked, Cost, MAX_COST, Vertex};
+use rayon::prelude::*;
 use receipt::{Place, hash};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 /// Beyond every route, and far from overflow.
 pub(crate) const FAR: u64 = 1 << 62;
+
+/// Fewer are read on the caller's own thread.
+pub(crate) const MANY_EDGES: usize = 1 << 20;
+
+fn both<A: Send, B: Send>(
+    at_once: bool,
+    a: impl FnOnce() -> A + Send,
+    b: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    if at_once { rayon::join(a, b) } else { (a(), b()) }
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Edge {
@@ -33,8 +45,6 @@ pub(crate) struct Point {
     pub absence: Option<Cost>,
     /// No plan has a shorter route to it.
     pub shortest: u64,
-    /// In a dead end, the one arc that it can be entered by. It is never left by the reverse.
-    only_way: Option<u32>,
 }
 
 pub struct Network {
@@ -51,14 +61,8 @@ pub struct Network {
 impl Network {
     pub(crate) fn new(edges: Vec<Edge>, sites: &Sites, limits: &Limits) -> Checked<Self> {
         ensure!(!sites.roots.is_empty(), "routes have no root to be measured from");
-        let junction = Point {
-            is_root: false,
-            is_group: false,
-            limit: FAR - 1,
-            absence: Some(0),
-            shortest: FAR,
-            only_way: None,
-        };
+        let junction =
+            Point { is_root: false, is_group: false, limit: FAR - 1, absence: Some(0), shortest: FAR };
         let mut points = vec![junction; sites.vertex_count];
         let prized = sites.prizes.iter().map(|(&site, &prize)| (site, Some(prize)));
         for (site, absence) in prized.chain(sites.required.iter().map(|&site| (site, None))) {
@@ -68,17 +72,6 @@ impl Network {
         sites.groups.iter().for_each(|&group| points[group as usize].is_group = true);
         sites.roots.iter().for_each(|&root| points[root as usize].is_root = true);
 
-        let of_edges = edges.iter().flat_map(|&Edge { ends: [a, b], cost, length }| {
-            [u64::from(a) << 32 | u64::from(b), cost, length.into()]
-        });
-        let of_points = points.iter().flat_map(|point| {
-            [
-                point.limit,
-                point.absence.unwrap_or(u64::MAX),
-                u64::from(point.is_root) << 1 | u64::from(point.is_group),
-            ]
-        });
-        let fingerprint = of_edges.chain(of_points).fold(edges.len() as u64, hash);
         let (mut first, mut arcs) = (vec![0; points.len() + 1], vec![0; 2 * edges.len()]);
         edges.iter().flat_map(|edge| edge.ends).for_each(|end| first[end as usize] += 1);
         (1..first.len()).for_each(|vertex| first[vertex] += first[vertex - 1]);
@@ -87,34 +80,58 @@ impl Network {
             *begin -= 1;
             arcs[*begin as usize] = arc as u32;
         }
-        let mut network = Self { edges, points, first, arcs, is_choice: Vec::new(), fingerprint };
-        for (vertex, shortest) in network.distances(|_| true).into_iter().enumerate() {
-            network.points[vertex].shortest = shortest;
-        }
-        network.find_dead_ends();
-        network.is_choice =
-            network.arcs.iter().map(|&arc| network.is_proper(arc) && network.fits(arc)).collect();
-        Ok(network)
+        let mut network = Self { edges, points, first, arcs, is_choice: Vec::new(), fingerprint: 0 };
+        let is_large = network.edges.len() >= MANY_EDGES;
+        let (distances, (only_ways, fingerprint)) = both(
+            is_large,
+            || network.distances(|_| true),
+            || both(is_large, || network.only_ways(), || network.digest()),
+        );
+        network.points.iter_mut().zip(distances).for_each(|(point, shortest)| point.shortest = shortest);
+        let is_choice = |&arc: &u32| network.is_proper(arc, &only_ways) && network.fits(arc);
+        let is_choice = match is_large {
+            true => network.arcs.par_iter().map(is_choice).collect(),
+            false => network.arcs.iter().map(is_choice).collect(),
+        };
+        Ok(Self { is_choice, fingerprint, ..network })
     }
 
-    fn find_dead_ends(&mut self) {
+    fn digest(&self) -> u64 {
+        let of_edges = self.edges.iter().flat_map(|&Edge { ends: [a, b], cost, length }| {
+            [u64::from(a) << 32 | u64::from(b), cost, length.into()]
+        });
+        let of_points = self.points.iter().flat_map(|point| {
+            [
+                point.limit,
+                point.absence.unwrap_or(u64::MAX),
+                u64::from(point.is_root) << 1 | u64::from(point.is_group),
+            ]
+        });
+        of_edges.chain(of_points).fold(self.edges.len() as u64, hash)
+    }
+
+    /// In a dead end, the one arc that a vertex can be entered by. It is never left by the reverse.
+    fn only_ways(&self) -> Vec<Option<u32>> {
+        let mut only_ways = vec![None; self.points.len()];
         let mut stack = Vec::from_iter(0..self.points.len() as Vertex);
         while let Some(vertex) = stack.pop() {
-            let Point { is_group: false, only_way: None, .. } = self.point(vertex) else { continue };
-            let mut ways = self.all_into(vertex).filter(|&arc| self.is_proper(arc));
+            let (false, None) = (self.point(vertex).is_group, only_ways[vertex as usize]) else { continue };
+            let mut ways = self.all_into(vertex).filter(|&arc| self.is_proper(arc, &only_ways));
             let first_two = [ways.next(), ways.next()];
             drop(ways);
             if let [Some(only), None] = first_two {
-                self.points[vertex as usize].only_way = Some(only);
+                only_ways[vertex as usize] = Some(only);
                 stack.push(self.tail(only));
             }
         }
+        only_ways
     }
 
     /// Whether a plan could have it, if there were no limits.
-    fn is_proper(&self, arc: u32) -> bool {
+    fn is_proper(&self, arc: u32, only_ways: &[Option<u32>]) -> bool {
         let (tail, head) = (self.point(self.tail(arc)), self.point(self.head(arc)));
-        self.tail(arc) != self.head(arc) && !head.is_root && !tail.is_group && tail.only_way != Some(arc ^ 1)
+        let is_way_back = only_ways[self.tail(arc) as usize] == Some(arc ^ 1);
+        self.tail(arc) != self.head(arc) && !head.is_root && !tail.is_group && !is_way_back
     }
 
     pub(crate) fn tail(&self, arc: u32) -> Vertex {
@@ -155,17 +172,24 @@ impl Network {
             Vec::from_iter(self.points.iter().map(|point| if point.is_root { 0 } else { FAR }));
         let roots = (0..).zip(&self.points).filter(|(_, point)| point.is_root);
         let mut heap = BinaryHeap::from_iter(roots.map(|(root, _)| Reverse((0, root))));
-        while let Some(Reverse((distance, vertex))) = heap.pop() {
-            if distance > distances[vertex as usize] || self.point(vertex).is_group {
+        // The order only saves work. A street with no fork is followed at once, and again if its other end does better.
+        let mut ahead = None;
+        while let Some(Reverse((distance, vertex))) = ahead.take().or_else(|| heap.pop()) {
+            if distance > distances[vertex as usize] {
                 continue;
             }
+            let mut streets = 0;
             for arc in self.all_into(vertex).filter(|&arc| has_edge(arc as usize / 2)) {
                 let (next, further) = (self.tail(arc), distance + self.length(arc));
+                streets += usize::from(!self.point(next).is_group);
                 if further < distances[next as usize] && further <= self.point(next).limit {
                     distances[next as usize] = further;
-                    heap.extend((!self.point(next).is_group).then_some(Reverse((further, next))));
+                    if !self.point(next).is_group {
+                        heap.extend(ahead.replace(Reverse((further, next))));
+                    }
                 }
             }
+            heap.extend(ahead.take_if(|_| streets > 2));
         }
         distances
     }

@@ -27,10 +27,12 @@ pub(crate) struct Sites {
 type Numbers<'a> = &'a dyn Fn(Vertex) -> u32;
 
 /// Its edges may be in any order.
+#[derive(Default)]
 pub(crate) struct Plain {
     pub vertex_count: usize,
     pub edges: Vec<(Ends, Cost)>,
     pub terminals: Vec<Vertex>,
+    /// Those that stand for groups and prizes.
     pub leaves: Vec<Vertex>,
     pub offset: Cost,
     /// On each edge of a group.

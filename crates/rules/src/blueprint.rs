@@ -1,8 +1,10 @@
 //! A plan or a draft, as it is stored and sent.
 
 use crate::lp::SavedLp;
+use search::tasks::Name;
 use search::{Failure, Receipt, Solution};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 /// The first byte. It also covers what a solution's bytes, a code and the numbers of links mean.
 const FORMAT: u8 = 1;
@@ -26,18 +28,28 @@ pub enum Stage {
         lp: SavedLp,
         receipt: (u64, u32),
     },
-    /// A country's LP is too large to travel. Whoever goes on from here has the plan and the bound, and starts it anew.
+    /// Its best plan is the one that the pass began with.
     Dividing {
+        outset: Outset,
         receipt: (u64, u32),
     },
+}
+
+/// What a pass of districts began with, and the outputs that it has had.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Outset {
+    /// That had ended.
+    pub passes: u32,
+    #[serde(with = "serde_bytes")]
+    pub state: Vec<u8>,
+    pub outputs: Vec<(Name, ByteBuf)>,
 }
 
 impl Stage {
     pub fn receipt(&self) -> Receipt {
         match *self {
-            Self::Bounding { receipt: (bound, check), .. } | Self::Dividing { receipt: (bound, check) } => {
-                Receipt::from_parts(bound, check)
-            }
+            Self::Bounding { receipt: (bound, check), .. }
+            | Self::Dividing { receipt: (bound, check), .. } => Receipt::from_parts(bound, check),
             Self::Relaxing | Self::Settled => Receipt::BLANK,
         }
     }

@@ -2,6 +2,8 @@
 
 use crate::network::{FAR, LinkId, NONE, Network, Vertex};
 use search::{Cost, Solution};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use steiner::graph::{EdgeId, TOO_DEAR, capped_sum};
 
 #[derive(Clone, PartialEq)]
@@ -14,49 +16,64 @@ impl Forest {
         Self { chosen: (0..network.points.len() as Vertex).map(|vertex| network.absence(vertex)).collect() }
     }
 
-    /// Every site has its shortest route, so it keeps the rule.
+    /// Every site has its shortest route, so it keeps the rule. A file's vertices are numbered along those.
     pub fn of_shortest_routes(network: &Network) -> Self {
-        Self { chosen: network.nearest.clone() }.pruned(network)
+        Self { chosen: network.nearest.clone() }.pruned_along(network, &Vec::from_iter(network.vertices()))
     }
 
     /// `None` unless the edges are a plan that keeps the rule. One that joins two roots is none.
     pub fn of_edges(network: &Network, edges: &[EdgeId]) -> Option<Self> {
-        let mut is_laid = vec![false; network.file_edges];
+        let mut bytes = vec![0; network.file_edges.div_ceil(8)];
         for &edge in edges {
-            *is_laid.get_mut(edge as usize)? = true;
+            let (byte, bit) = (bytes.get_mut(edge as usize / 8)?, 1 << (edge % 8));
+            (std::mem::replace(byte, *byte | bit) & bit == 0).then_some(())?;
         }
-        let (mut forest, mut count) = (Self::empty(network), 0);
-        let mut stack = Vec::from_iter((0..network.roots).map(|root| (root, 0)));
-        while let Some((vertex, route)) = stack.pop() {
-            if route > network.point(vertex).limit {
-                return None;
-            }
-            for &id in network.ways_out(vertex).iter().filter(|&&link| is_laid[network.edge(link) as usize]) {
-                let link = network.link(id);
-                if !forest.has(network, link.head) {
-                    forest.chosen[link.head as usize] = id;
-                    stack.push((link.head, route + i64::from(link.length)));
-                    count += 1;
-                }
-            }
-        }
-        let is_served = |vertex| forest.has(network, vertex) || !network.point(vertex).is_required;
-        (count == edges.len() && network.is_feasible && network.vertices().all(is_served)).then_some(forest)
+        Self::of_bitmap(network, &bytes)
     }
 
     /// `None` if the bytes, which may be anything, are not a solution.
     pub fn decode(network: &Network, bytes: &[u8]) -> Option<Self> {
-        if bytes.len() != network.file_edges.div_ceil(8) {
-            return None;
-        }
-        let edges =
-            (0..8 * bytes.len() as EdgeId).filter(|&edge| bytes[edge as usize / 8] >> (edge % 8) & 1 == 1);
-        Self::of_edges(network, &Vec::from_iter(edges)).filter(|forest| forest.cost(network) < TOO_DEAR)
+        let is_whole = bytes.len() == network.file_edges.div_ceil(8);
+        is_whole.then(|| Self::of_bitmap(network, bytes))?.filter(|forest| forest.cost(network) < TOO_DEAR)
+    }
+
+    fn of_bitmap(network: &Network, bytes: &[u8]) -> Option<Self> {
+        let chosen = Vec::from_iter(Self::empty(network).chosen.into_iter().map(AtomicU32::new));
+        let is_laid = |edge: EdgeId| bytes[edge as usize / 8] >> (edge % 8) & 1 == 1;
+        let walk = |roots: Range<Vertex>| {
+            let (mut stack, mut count) = (Vec::from_iter(roots.map(|root| (root, 0, NONE))), 0);
+            while let Some((vertex, route, back)) = stack.pop() {
+                (route <= network.point(vertex).limit).then_some(())?;
+                for &id in
+                    network.ways_out(vertex).iter().filter(|&&id| id != back && is_laid(network.edge(id)))
+                {
+                    let link = network.link(id);
+                    (chosen[link.head as usize].swap(id, Relaxed) == network.absence(link.head))
+                        .then_some(())?;
+                    stack.push((link.head, route + i64::from(link.length), link.reverse));
+                    count += 1;
+                }
+            }
+            Some(count)
+        };
+        let count: u64 = network.in_parts(0..network.roots, walk).into_iter().sum::<Option<_>>()?;
+        let forest = Self { chosen: chosen.into_iter().map(AtomicU32::into_inner).collect() };
+        let is_served = |vertex| forest.has(network, vertex) || !network.point(vertex).is_required;
+        let is_plan = count == bytes.iter().map(|byte| u64::from(byte.count_ones())).sum::<u64>()
+            && network.is_feasible
+            && !network.in_parts(network.vertices(), |mut own| own.all(is_served)).contains(&false);
+        is_plan.then_some(forest)
     }
 
     pub fn solution(&self, network: &Network) -> Solution {
+        let laid = |vertices: Range<Vertex>| {
+            let served = vertices.filter(|&vertex| self.has(network, vertex));
+            Vec::from_iter(served.map(|vertex| network.edge(self.chosen[vertex as usize])))
+        };
         let mut bytes = vec![0; network.file_edges.div_ceil(8)];
-        self.laid(network).for_each(|edge| bytes[edge as usize / 8] |= 1 << (edge % 8));
+        for edge in network.in_parts(network.vertices(), laid).into_iter().flatten() {
+            bytes[edge as usize / 8] |= 1 << (edge % 8);
+        }
         Solution { cost: self.cost(network), bytes }
     }
 
@@ -68,14 +85,10 @@ impl Forest {
 
     /// In the file's order.
     pub fn edges(&self, network: &Network) -> Vec<EdgeId> {
-        let mut edges = Vec::from_iter(self.laid(network));
-        edges.sort_unstable();
-        edges
-    }
-
-    fn laid(&self, network: &Network) -> impl Iterator<Item = EdgeId> {
-        let served = network.vertices().filter(|&vertex| self.has(network, vertex));
-        served.map(|vertex| network.edge(self.chosen[vertex as usize]))
+        let bytes = self.solution(network).bytes;
+        (0..network.file_edges as EdgeId)
+            .filter(|&edge| bytes[edge as usize / 8] >> (edge % 8) & 1 == 1)
+            .collect()
     }
 
     pub fn has(&self, network: &Network, vertex: Vertex) -> bool {
@@ -87,7 +100,10 @@ impl Forest {
     }
 
     pub fn cost(&self, network: &Network) -> Cost {
-        capped_sum(self.chosen.iter().map(|&link| network.link(link).cost).chain([network.forgone]))
+        let sum = |own: Range<Vertex>| {
+            capped_sum(own.map(|vertex| network.link(self.chosen[vertex as usize]).cost))
+        };
+        capped_sum(network.in_parts(0..self.chosen.len() as Vertex, sum).into_iter().chain([network.forgone]))
     }
 
     pub fn children(&self, network: &Network, vertex: Vertex) -> impl Iterator<Item = Vertex> {
@@ -124,23 +140,23 @@ impl Forest {
         routes
     }
 
-    /// Each vertex's root. One that the plan does not have goes with the nearest that it has, or else with the first.
+    /// Each vertex's root. One that the plan does not have goes with the one before it on its shortest route, or else with the first.
     pub fn owners(&self, network: &Network) -> Vec<Vertex> {
-        let (mut owners, mut order) = (vec![NONE; self.chosen.len()], self.top_down(network));
-        for &vertex in &order {
-            let tail = network.link(self.chosen[vertex as usize]).tail;
-            owners[vertex as usize] = owners.get(tail as usize).copied().unwrap_or(vertex);
-        }
-        for index in 0.. {
-            let Some(&vertex) = order.get(index) else { break };
-            for head in network.ways_out(vertex).iter().map(|&link| network.link(link).head) {
-                if owners[head as usize] == NONE {
-                    owners[head as usize] = owners[vertex as usize];
-                    order.push(head);
+        let own = |vertex| AtomicU32::new(if network.is_root(vertex) { vertex } else { NONE });
+        let owners = Vec::from_iter((0..self.chosen.len() as Vertex).map(own));
+        let owner = |vertex: Vertex| owners.get(vertex as usize).map_or(0, |own| own.load(Relaxed));
+        network.in_parts(network.vertices(), |vertices| {
+            let mut path = Vec::new();
+            for mut vertex in vertices {
+                while owner(vertex) == NONE {
+                    path.push(vertex);
+                    let links = if self.has(network, vertex) { &self.chosen } else { &network.nearest };
+                    vertex = network.link(links[vertex as usize]).tail;
                 }
+                path.drain(..).for_each(|own| owners[own as usize].store(owner(vertex), Relaxed));
             }
-        }
-        owners.into_iter().map(|owner| if owner == NONE { 0 } else { owner }).collect()
+        });
+        owners.into_iter().map(AtomicU32::into_inner).collect()
     }
 
     pub fn keeps_rule(&self, network: &Network) -> bool {
@@ -156,7 +172,11 @@ impl Forest {
     #[must_use]
     pub fn pruned(self, network: &Network) -> Self {
         let order = self.top_down(network);
-        let order = &order[network.roots as usize..];
+        self.pruned_along(network, &order[network.roots as usize..])
+    }
+
+    /// Each vertex comes after its parent.
+    fn pruned_along(self, network: &Network, order: &[Vertex]) -> Self {
         let own = |vertex| if network.point(vertex).is_required { Cost::MAX } else { network.prize(vertex) };
         let mut gains = Vec::from_iter((0..self.chosen.len() as Vertex).map(own));
         for &vertex in order.iter().rev() {

@@ -4,7 +4,7 @@ use crate::blueprint::{Blueprint, Stage, foreign};
 use crate::crew::Crew;
 use crate::districts::{Planner, Progress};
 use crate::forest::Forest;
-use crate::heuristic::{crossover, guide_of_edges};
+use crate::heuristic::guide_of_edges;
 use crate::lp::{Lp, SavedLp};
 use crate::model::Model;
 use crate::relaxation::{Relaxation, surely_binds};
@@ -78,8 +78,11 @@ impl Presolver {
         Ok(self.model.file.edge_ids_of(&tree))
     }
 
-    fn planner(&self, receipt: Receipt) -> State {
-        State::Dividing(Planner::new(self.model.clone(), self.best.clone(), receipt, self.seed).into(), None)
+    fn planner(&self, receipt: Receipt) -> Result<State, Failure> {
+        Ok(State::Dividing(
+            Planner::new(self.model.clone(), self.best.clone(), receipt, self.seed)?.into(),
+            None,
+        ))
     }
 
     fn root(&self, lp: SavedLp, receipt: Receipt) -> Box<Root> {
@@ -96,7 +99,7 @@ impl Presolver {
         }
         let cost = self.best.cost(network);
         self.state = if self.model.is_divided() && cost > self.relaxed.bound {
-            self.planner(Receipt::BLANK)
+            self.planner(Receipt::BLANK)?
         } else {
             let mut root = self.root(SavedLp::at(network, &self.best), Receipt::BLANK);
             root.guide =
@@ -140,7 +143,7 @@ impl Presolver {
             Some(kept) => crew.insert(kept),
             None => crew.insert(Crew::new(threads)?),
         };
-        let progress = planner.step(crew, context)?;
+        let progress = planner.step(crew, &self.best, context)?;
         let is_stopped = context.interrupted() && !context.wants_pause();
         if is_stopped {
             planner.show(crew, context)?;
@@ -149,18 +152,16 @@ impl Presolver {
         }
         if planner.plan.cost(network) <= self.best.cost(network) {
             self.best = planner.plan.clone();
-        } else if !is_stopped {
-            planner.plan = crossover(network, planner.plan.clone(), self.best.clone());
         }
-        let receipt = planner.receipt;
+        let (receipt, (best, outset)) = (planner.receipt, planner.outset.clone());
         let is_settled = self.relaxed.is_solved && self.best.cost(network) <= self.relaxed.bound;
         if (is_settled || matches!(progress, Progress::Outgrown)) && !is_stopped {
-            let lp = planner.take_lp();
-            self.state = State::Bounding(self.root(lp, receipt));
+            self.state = State::Bounding(self.root(SavedLp::at(network, &self.best), receipt));
+            return Ok(Slice::Paused);
         }
         self.exchange(context);
-        let draft =
-            self.encode(self.relaxed.plan.clone(), Stage::Dividing { receipt: receipt.to_parts() })?;
+        let stage = Stage::Dividing { outset, receipt: receipt.to_parts() };
+        let draft = Blueprint { best, relaxed: self.relaxed.plan.clone(), stage }.encode()?;
         Ok(if is_stopped { Slice::Done(Presolved::Plan(draft)) } else { Slice::Draft(draft) })
     }
 
@@ -231,12 +232,16 @@ impl search::Presolver for Presolver {
                 own.presolver.follow(&relaxed.ok_or_else(foreign)?)?
             }
             (_, Stage::Relaxing | Stage::Settled) => {}
-            (State::Dividing(own, _), Stage::Dividing { .. }) => own.receipt = own.receipt.or_higher(receipt),
+            (State::Dividing(own, _), Stage::Dividing { outset, .. }) => {
+                own.receipt = own.receipt.or_higher(receipt);
+                own.follow(best, outset)?;
+            }
             (State::Bounding(own), Stage::Dividing { .. }) => own.receipt = own.receipt.or_higher(receipt),
             (State::Bounding(own), _) if own.receipt.claim() >= receipt.claim() => {}
             (_, Stage::Dividing { .. }) => {
                 self.open_relaxed(relaxed)?;
-                self.state = self.planner(receipt);
+                self.state = self.planner(receipt)?;
+                return self.follow(draft);
             }
             (_, Stage::Bounding { lp, .. }) => {
                 self.open_relaxed(relaxed)?;

@@ -2,13 +2,16 @@
 
 use crate::crew::{Crew, Stop};
 use crate::forest::Forest;
-use crate::heuristic::{guide_of_edges, improved, repaired, spanning_forest};
+use crate::heuristic::{guide_of_edges, improved, repaired};
 use crate::model::Model;
-use crate::network::{FAR, Network, Vertex};
-use crate::tuning::{NEARLY_PLAIN_OPTIMUM, QUICK_MOVES, SURELY_LATE};
+use crate::network::{NONE, Network, Vertex};
+use crate::tuning::{NEARLY_PLAIN_OPTIMUM, QUICK_MOVES, SAMPLED_SITES, SURELY_LATE};
+use rustc_hash::FxHashMap;
 use search::tasks::Board;
 use search::{Context, Cost, Failure, Presolver, Slice, Solution};
 use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -22,11 +25,39 @@ pub struct Relaxation {
     mender: Option<Mender>,
 }
 
-/// Whether the plain optimum is far from keeping the rule, to judge by a spanning forest.
+/// Whether the plain optimum is far from keeping the rule, to judge by some sites' routes in a minimum spanning forest.
 pub fn surely_binds(network: &Network) -> bool {
-    let routes = spanning_forest(network).routes(network);
-    let is_late = |&site: &Vertex| (network.point(site).limit + 1..FAR).contains(&routes[site as usize].0);
-    network.sites().filter(is_late).count() as f64 > SURELY_LATE * network.sites().count() as f64
+    let mut routes = FxHashMap::from_iter((0..network.roots).map(|root| (root, 0)));
+    let vertices = network.vertices();
+    let from = |first: Vertex| (first..vertices.end).find(|&own| network.point(own).is_site());
+    let sites = vertices.clone().step_by(vertices.len().div_ceil(SAMPLED_SITES).max(1)).filter_map(from);
+    let late = sites.filter(|&site| invade(network, &mut routes, site) > Some(network.point(site).limit));
+    late.count() as f64 > SURELY_LATE * SAMPLED_SITES as f64
+}
+
+/// Prim's algorithm from a site backwards, until it meets a known route. Returns the site's, and notes all on the way.
+fn invade(network: &Network, routes: &mut FxHashMap<Vertex, i64>, site: Vertex) -> Option<i64> {
+    let (mut onward, mut heap, mut vertex) = (FxHashMap::from_iter([(site, NONE)]), BinaryHeap::new(), site);
+    let mut order = Vec::new();
+    while !routes.contains_key(&vertex) {
+        order.push(vertex);
+        heap.extend(network.ways_in(vertex).map(|link| Reverse((network.link(link).cost, link))));
+        let mut links = std::iter::from_fn(|| Some(heap.pop()?.0.1));
+        let link = links.find(|&link| !onward.contains_key(&network.link(link).tail))?;
+        vertex = network.link(link).tail;
+        onward.insert(vertex, link);
+    }
+    while vertex != site {
+        let link = network.link(onward[&vertex]);
+        routes.insert(link.head, routes[&vertex] + i64::from(link.length));
+        vertex = link.head;
+    }
+    for vertex in order.into_iter().skip(1) {
+        let link = network.link(onward[&vertex]);
+        let route = routes[&link.head] + i64::from(link.length);
+        routes.entry(vertex).or_insert(route);
+    }
+    Some(routes[&site])
 }
 
 impl Relaxation {

@@ -71,8 +71,11 @@ pub const IDLE_ROUNDS: [u8; 2] = [3, 8];
 /// In mean costs of a link of the plan, over the LP's age. The duals of route cuts must grow to hundreds of those.
 pub const BALANCE: f64 = 16.0;
 /// A round has few steps at first, since its rows are far from enough.
-pub const FIRST_STEPS: u32 = 150;
+pub const FIRST_STEPS: u32 = 125;
 pub const MOST_STEPS: u32 = 400;
+/// By these factors the duals' steps are shortened at the end, each for so many steps.
+pub const SETTLING: [u32; 3] = [5, 15, 45];
+pub const SETTLING_STEPS: u32 = 60;
 /// Fewer columns than this are not worth another thread's waking.
 pub const LEAST_SHARD: usize = 1 << 13;
 
@@ -102,15 +105,16 @@ pub const SETTLED: f64 = 0.03;
 pub const IDLE_TURNS: u32 = 2;
 /// The least and the most work between drafts, for each thread: about 5 and 30 seconds.
 pub const DRAFT_WORK: [u64; 2] = [1 << 30, 6 << 30];
-/// The network, the LP with its rows, and a few plans: of a whole root, and of the planner of districts.
-pub const BYTES_PER_LINK: [u64; 2] = [400, 100];
+/// The network, its checker and a few plans: with a whole root's LP, and with the districts of a pass.
+pub const BYTES_PER_LINK: [u64; 2] = [400, 120];
 
 // The plain solver
 
 /// On a map with fewer links it takes next to no time, and its bound and its tree are worth having.
 pub const LEAST_LINKS_TO_LEAVE: usize = 300_000;
-/// With this share of the sites late in a spanning forest, the plain optimum will not keep the rule.
+/// With this share of so many sites late in a spanning forest, the plain optimum will not keep the rule.
 pub const SURELY_LATE: f64 = 0.02;
+pub const SAMPLED_SITES: usize = 300;
 /// Nor will it if a tree that is this near to it does not.
 pub const NEARLY_PLAIN_OPTIMUM: f64 = 0.0002;
 
@@ -122,20 +126,30 @@ pub const COUNTRY_EDGES: usize = 4_000_000;
 pub const DISTRICT_LINKS: usize = 400_000;
 /// A map that has no more is solved whole.
 pub const LEAST_DISTRICTS: usize = 5;
-/// They double after a pass that closes less than this share of the gap, and until they are so many times as large.
+/// A cell then has about 450 premises. Smaller ones have more rows between them, and larger ones make wider strips.
+pub const CELLS_IN_DISTRICT: usize = 80;
+/// A sweep ends once a pass closes less than this share of the gap, times its share of the map.
 pub const LEAST_PASS_CLOSING: f64 = 0.15;
+/// Districts double with each sweep, until they are so many times as large.
 pub const MOST_DISTRICT_GROWTH: usize = 16;
-/// A link across a border of the last pass counts for so many, and two trees may be so many times too large for its sake.
-pub const STALE_WEIGHT: f64 = 8.0;
+/// A later pass takes this share of the map for its gap, of which each visit leaves so much to hope for.
+pub const HOT_SHARE: f64 = 0.12;
+pub const COOLING_BY_VISIT: f64 = 0.7;
+/// A link between cells that have never met counts for so many, and two trees may be so many times too large for its sake.
+pub const STALE_WEIGHT: f64 = 4.0;
 pub const STALE_ROOM: usize = 2;
+/// So many links of closed cells take as long as one of an open cell.
+pub const CLOSED_LINKS: usize = 5;
 /// A tree with so many links takes twice as long for each.
 pub const CITY_LINKS: usize = 150_000;
-/// In the first pass, and in the second.
-pub const DISTRICT_ROUNDS: (u32, u32) = (7, 5);
-/// The age that an LP is given for the second pass. Its duals have far to go where the borders were.
-pub const WARM_AGE: u32 = 4;
-/// In the first pass, for each link in focus.
-pub const DISTRICT_MOVES: u64 = 60;
+/// A thread's share of a district takes about 15 s at most, so that is all that a death can cost it.
+pub const MOST_THREAD_LOAD: usize = 1_200_000;
+/// Outputs go into a draft before they outgrow a checkpoint.
+pub const MOST_UNSAVED_BYTES: usize = 24 << 20;
+/// In the first sweep.
+pub const DISTRICT_ROUNDS: u32 = 7;
+/// For each link in focus: in its first pass, in its second, and after that.
+pub const DISTRICT_MOVES: [u64; 3] = [60, 90, 120];
 /// A district with this share of the whole map's relative gap has done enough, and its LP once it moves by this share of that.
 pub const DISTRICT_GAPS: f64 = 0.15;
 pub const DISTRICT_REST: f64 = 0.5;

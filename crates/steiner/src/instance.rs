@@ -132,6 +132,12 @@ impl Instance {
             None => Reading::new(problem, rounded_to),
         });
         let file = file.map(|file| file.lacking_penalties(model.lacks_penalties).into());
+        // A large file with a longest route is seldom solved without it, and the model is half of its memory.
+        let model = if routes.is_some() && Graph::is_large(graph.edges()) {
+            format::Model::lazy(&graph, &sites)
+        } else {
+            model
+        };
         let may_have_tolls = sites.are_plain() && !pieces::is_in_pieces(bytes);
         let tolls = may_have_tolls
             .then(|| Tolls::read(bytes, settings.accepted_tolls, &graph, &numbering, costs.scale));

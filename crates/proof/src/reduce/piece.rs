@@ -54,12 +54,10 @@ pub(super) struct Detail {
 
 impl Piece {
     pub fn whole(instance: &Instance) -> Self {
-        let terminals = instance.terminals.iter().copied();
-        let graph = Graph::new(instance.vertex_count, instance.edges.iter().copied(), terminals);
-        Self {
-            whole: instance.fingerprint(),
-            ..Self::first(graph.with_leaves(instance.leaves.iter().copied()))
-        }
+        let plain = instance.plain();
+        let graph =
+            Graph::new(plain.vertex_count, plain.edges.iter().copied(), plain.terminals.iter().copied());
+        Self { whole: instance.fingerprint(), ..Self::first(graph.with_leaves(plain.leaves.iter().copied())) }
     }
 
     pub fn first(graph: Graph) -> Self {

@@ -5,7 +5,9 @@
 mod bound;
 mod cut;
 pub mod excerpt;
+mod tally;
 
 pub use crate::network::Network;
 pub use bound::{bound, receipt};
 pub use cut::{PassedCut, pass};
+pub use tally::{Loan, Tally, renumbered};

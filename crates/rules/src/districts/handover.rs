@@ -1,158 +1,87 @@
-//! Cuts a district's share out of the whole LP and the whole plan, and puts back what has become of it.
+//! Cuts a district out of the map, and puts back what has become of it.
 
-use super::division::Division;
-use super::task::{Effort, Order, Share};
+use super::cells::Cells;
+use super::schedule::District;
+use super::task::{Effort, Order, Outcome};
+use super::wire::PackedExcerpt;
 use crate::blueprint::foreign;
 use crate::forest::Forest;
-use crate::lp::{SavedCut, SavedLp};
 use crate::model::rejected;
-use crate::network::{LinkId, NONE, Network, Vertex};
-use crate::row::{Cut, feed};
-use proof::routes::excerpt::Excerpt;
+use crate::network::{NONE, Network, Vertex};
+use proof::routes::excerpt::{Choice, Place};
+use proof::routes::{Loan, Tally};
 use rayon::prelude::*;
 use search::Failure;
 
-pub struct Handover {
-    division: Division,
-    /// For each vertex, its number and that of its absence in its district.
-    numbers: Vec<(Vertex, LinkId)>,
-    /// Those within each district, and last those across borders.
-    pub cuts: Vec<Vec<SavedCut>>,
-    /// What the cuts across borders take off each district's links.
-    rebates: Vec<Vec<(LinkId, f64)>>,
+/// Those of a district's trees and of its cells, in rising order, each with whether it is of the trees.
+pub type Members = Vec<(Vertex, bool)>;
+
+/// `owners` has each vertex's root.
+pub fn members(districts: &[District], cells: &Cells, owners: &[Vertex]) -> Vec<Members> {
+    const CHUNK: usize = 1 << 16;
+    let homes = |own: fn(&District) -> &[u32]| {
+        let last = districts.iter().filter_map(|district| own(district).last()).max();
+        let mut homes = vec![NONE; last.map_or(0, |&last| last as usize + 1)];
+        for (district, number) in districts.iter().zip(0..) {
+            own(district).iter().for_each(|&own| homes[own as usize] = number);
+        }
+        move |own: u32| homes.get(own as usize).copied().unwrap_or(NONE)
+    };
+    let (home_of_tree, home_of_cell) = (homes(|own| &own.roots), homes(|own| &own.cells));
+    let sort = |first: usize| {
+        let mut members = vec![Members::new(); districts.len()];
+        for (vertex, &owner) in (first..).zip(&owners[first..]).take(CHUNK) {
+            let [of_tree, of_cell] = [home_of_tree(owner), home_of_cell(cells.of[vertex])];
+            for district in [of_tree, if of_cell == of_tree { NONE } else { of_cell }] {
+                if let Some(own) = members.get_mut(district as usize) {
+                    own.push((vertex as Vertex, district == of_tree));
+                }
+            }
+        }
+        members
+    };
+    let chunks: Vec<_> = (0..owners.len()).into_par_iter().step_by(CHUNK).map(sort).collect();
+    let join = |district: usize| chunks.iter().flat_map(|own| &own[district]).copied().collect();
+    (0..districts.len()).into_par_iter().map(join).collect()
 }
 
-impl Handover {
-    pub fn new(network: &Network, division: Division, all: Vec<SavedCut>) -> Self {
-        let mut numbers = vec![(0, 0); network.points.len()];
-        for members in &division.members {
-            // The outside comes first.
-            let mut absence = 1;
-            for (&vertex, number) in members.iter().zip(1..) {
-                numbers[vertex as usize] = (number, absence);
-                absence += 1 + network.ways_in(vertex).len() as LinkId;
-            }
-        }
-        let count = division.members.len();
-        let mut own =
-            Self { division, numbers, cuts: vec![Vec::new(); count + 1], rebates: vec![Vec::new(); count] };
-        let home = |SavedCut { cut, .. }: &SavedCut| {
-            let home = own.division.district_of[cut.site as usize] as usize;
-            if cut.links.iter().all(|&link| own.district(network, link) == home) { home } else { count }
-        };
-        let homes: Vec<_> = all.par_iter().map(home).collect();
-        for (saved, home) in all.into_iter().zip(homes) {
-            for link in saved.cut.terms(network).take_while(|_| home == count) {
-                let (district, link) = (own.district(network, link), own.local(network, link));
-                own.rebates[district].push((link, -saved.dual));
-            }
-            own.cuts[home].push(saved);
-        }
-        own
+pub fn cut_out(
+    (network, plan, tally): (&Network, &Forest, &Tally),
+    members: &Members,
+    cells: &[u32],
+    effort: Effort,
+) -> Result<(Order, Loan), Failure> {
+    let in_file = Vec::from_iter(members.iter().map(|own| network.in_file(own.0)));
+    let (excerpt, loan) = tally.lend(&in_file, cells).map_err(rejected)?;
+    let links = members.iter().flat_map(|own| network.absence(own.0)..network.ways_in(own.0).end);
+    let is_alike =
+        |(place, own): (&Place, &(Vertex, bool))| place.arcs as usize == network.ways_in(own.0).len();
+    let cost = |own: &Choice| own.cost;
+    if !excerpt.places[1..].iter().zip(members).all(is_alike)
+        || !links.map(|link| network.link(link).cost).eq(excerpt.choices[1..].iter().map(cost))
+    {
+        return Err(rejected(proof::Rejection("the two allow different arcs".into())));
     }
-
-    pub fn count(&self) -> usize {
-        self.rebates.len()
-    }
-
-    pub fn loads(&self) -> &[usize] {
-        &self.division.loads
-    }
-
-    fn district(&self, network: &Network, link: LinkId) -> usize {
-        self.division.district_of[network.link(link).head as usize] as usize
-    }
-
-    fn local(&self, network: &Network, link: LinkId) -> LinkId {
-        let head = network.link(link).head;
-        self.numbers[head as usize].1 + link - network.absence(head)
-    }
-
-    /// In its own order, but for the outside's absence.
-    fn links(&self, network: &Network, district: usize) -> Vec<LinkId> {
-        let members = self.division.members[district].iter();
-        members.flat_map(|&vertex| network.absence(vertex)..network.ways_in(vertex).end).collect()
-    }
-
-    fn is_entry(&self, network: &Network, link: LinkId) -> bool {
-        let from = self.division.district_of.get(network.link(link).tail as usize);
-        from.is_some_and(|&from| from as usize != self.district(network, link))
-    }
-
-    pub fn cut_out(
-        &self,
-        district: usize,
-        (network, checker): (&Network, &proof::routes::Network),
-        (lp, plan): (&SavedLp, &Forest),
-        effort: Effort,
-    ) -> Result<(Excerpt, Order), Failure> {
-        let (members, links) = (&self.division.members[district], self.links(network, district));
-        let in_file = Vec::from_iter(members.iter().map(|&vertex| network.in_file(vertex)));
-        let excerpt = Excerpt::new(checker, &in_file).map_err(rejected)?;
-        let arcs = links.iter().filter(|&&link| network.link(link).tail != NONE);
-        if !arcs.map(|&link| network.choice(link)).eq(excerpt.ways().iter().map(|way| way.number)) {
-            return Err(rejected(proof::Rejection("the two allow different arcs".into())));
-        }
-        let mut surcharges = self.rebates[district].clone();
-        let exits = members.iter().flat_map(|&vertex| network.ways_out(vertex));
-        for &link in links.iter().chain(exits).filter(|&&link| self.is_entry(network, link)) {
-            let own = feed(network, link).filter(|&term| self.district(network, term) == district);
-            surcharges.extend(own.map(|term| (self.local(network, term), lp.feeds[link as usize])));
-        }
-        let inner_feed =
-            |&link: &LinkId| if self.is_entry(network, link) { 0.0 } else { lp.feeds[link as usize] };
-        let site = |site: Vertex| self.numbers[site as usize].0;
-        let cuts =
-            self.cuts[district].iter().map(|own| renumbered(own, site, |link| self.local(network, link)));
-        let lp = SavedLp {
-            cuts: cuts.collect(),
-            feeds: [0.0].into_iter().chain(links.iter().map(inner_feed)).collect(),
-            values: [0.0].into_iter().chain(links.iter().map(|&link| lp.values[link as usize])).collect(),
-            age: lp.age,
-        };
-        let choices = members.iter().map(|&vertex| plan.chosen[vertex as usize] - network.absence(vertex));
-        let share = Share { lp, choices: [0].into_iter().chain(choices).collect() };
-        Ok((excerpt, Order { share, surcharges, effort }))
-    }
-
-    pub fn put_back(
-        &mut self,
-        district: usize,
-        network: &Network,
-        (lp, plan): (&mut SavedLp, &mut Forest),
-        Share { lp: own, choices }: Share,
-    ) -> Result<(), Failure> {
-        let (members, links) = (&self.division.members[district], self.links(network, district));
-        let is_among = |number: u32, count: usize| (1..=count).contains(&(number as usize));
-        let fits = |SavedCut { cut, .. }: &SavedCut| {
-            is_among(cut.site, members.len()) && cut.links.iter().all(|&link| is_among(link, links.len()))
-        };
-        let is_choice =
-            |(&vertex, &choice): (&Vertex, &u32)| choice as usize <= network.ways_in(vertex).len();
-        if [own.feeds.len(), own.values.len(), choices.len()]
-            != [links.len(), links.len(), members.len()].map(|n| n + 1)
-            || !own.cuts.iter().all(fits)
-            || !members.iter().zip(&choices[1..]).all(is_choice)
-        {
-            return Err(foreign());
-        }
-        for (&link, (&dual, &value)) in links.iter().zip(own.feeds.iter().zip(&own.values).skip(1)) {
-            lp.values[link as usize] = value;
-            if !self.is_entry(network, link) {
-                lp.feeds[link as usize] = dual;
-            }
-        }
-        for (&vertex, choice) in members.iter().zip(&choices[1..]) {
-            plan.chosen[vertex as usize] = network.absence(vertex) + choice;
-        }
-        let whole = |own| renumbered(own, |site| members[site as usize - 1], |link| links[link as usize - 1]);
-        self.cuts[district] = own.cuts.iter().map(whole).collect();
-        Ok(())
-    }
+    let choice =
+        |&(vertex, is_own): &(Vertex, bool)| (plan.chosen[vertex as usize] - network.absence(vertex), is_own);
+    let choices = [(0, false)].into_iter().chain(members.iter().map(choice)).collect();
+    Ok((Order { excerpt: PackedExcerpt::new(excerpt), choices, effort }, loan))
 }
 
-/// Both numberings have the same order.
-fn renumbered(own: &SavedCut, site: impl Fn(Vertex) -> Vertex, link: impl Fn(LinkId) -> LinkId) -> SavedCut {
-    let cut = Cut { site: site(own.cut.site), links: own.cut.links.iter().copied().map(link).collect() };
-    SavedCut { cut, dual: own.dual, seal: own.seal }
+pub fn put_back(
+    (network, plan, tally): (&Network, &mut Forest, &mut Tally),
+    members: &Members,
+    loan: &Loan,
+    Outcome { statement, changes }: Outcome,
+) -> Result<(), Failure> {
+    let changed = || members.iter().zip(changes.iter().skip(1)).filter(|own| *own.1 > 0);
+    let fits = |(&(vertex, is_own), &change): (&(Vertex, bool), &u32)| {
+        is_own && change as usize <= 1 + network.ways_in(vertex).len()
+    };
+    if changes.len() != 1 + members.len() || !changed().all(fits) {
+        return Err(foreign());
+    }
+    tally.settle(loan, statement.unpack().ok_or_else(foreign)?).map_err(rejected)?;
+    changed().for_each(|(own, change)| plan.chosen[own.0 as usize] = network.absence(own.0) + change - 1);
+    Ok(())
 }

@@ -1,184 +1,230 @@
 //! Posts each pass's districts, and shows what they bring as they come in.
+//!
+//! A pass depends only on what it began with. So that and its outputs are all that a successor needs.
 
-use super::division::{Ages, Division};
-use super::handover::Handover;
-use super::task::{Effort, decode, run_task, task};
+use super::cells::Cells;
+use super::handover::{Members, cut_out, members, put_back};
+use super::schedule::{District, Schedule};
+use super::survey::Survey;
+use super::task::{Effort, run_task, task};
+use super::wire::{PackedStatement, decode, encode};
+use crate::blueprint::{Outset, foreign};
 use crate::crew::Crew;
 use crate::forest::Forest;
-use crate::lp::{SavedLp, receipt_of};
-use crate::model::Model;
-use crate::tuning::{
-    DISTRICT_GAPS, DISTRICT_MOVES, DISTRICT_ROUNDS, LEAST_PASS_CLOSING, MOST_DISTRICT_GROWTH, SHOWING_PAUSE,
-    WARM_AGE,
-};
+use crate::heuristic::crossover;
+use crate::model::{Model, rejected};
+use crate::network::{NONE, Network};
+use crate::tuning::{CELLS_IN_DISTRICT, MOST_THREAD_LOAD, MOST_UNSAVED_BYTES, SHOWING_PAUSE};
+use proof::routes::{Loan, Tally};
 use rayon::prelude::*;
-use search::tasks::Batch;
-use search::{Context, Cost, Failure, Receipt};
+use search::tasks::{Batch, Name};
+use search::{Context, Failure, Receipt, Solution};
+use serde_bytes::ByteBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
 pub struct Planner {
     model: Arc<Model>,
-    /// Its cuts are the pass's, while there is one.
-    lp: SavedLp,
+    cells: Cells,
+    tally: Tally,
     pub plan: Forest,
-    /// For the highest bound so far, which the duals may since have left.
+    /// For the highest bound so far.
     pub receipt: Receipt,
-    seed: u64,
-    /// That have ended, and the gap after the last.
-    passes: (u32, Cost),
-    /// Of a district, in links.
-    size: usize,
-    ages: Ages,
+    schedule: Schedule,
+    /// The plan and the rest that the pass began with, and the outputs that it has had.
+    pub outset: (Solution, Outset),
+    /// No draft has its first outset.
+    is_new: bool,
     pass: Option<Pass>,
     /// Showing takes a few walks over the whole map.
     next_showing: Instant,
 }
 
 struct Pass {
-    handover: Handover,
     effort: Effort,
-    posted: usize,
-    /// Each with its district.
-    open: Vec<(usize, Batch)>,
+    load: usize,
+    /// The heaviest last.
+    waiting: Vec<(District, Members)>,
+    open: Vec<Open>,
     has_news: bool,
+    unsaved_bytes: usize,
+}
+
+struct Open {
+    members: Members,
+    loan: Loan,
+    work: Work,
+}
+
+enum Work {
+    Posted(Name, Batch),
+    /// Its place among the outset's outputs.
+    Known(usize),
 }
 
 pub enum Progress {
     Working,
-    PassEnded,
+    /// Its outset should be saved.
+    Marked,
     /// Districts would now be as large as the map, or have closed the gap.
     Outgrown,
 }
 
 impl Planner {
-    pub fn new(model: Arc<Model>, plan: Forest, receipt: Receipt, seed: u64) -> Self {
-        Self {
-            lp: SavedLp::at(&model.network, &plan),
-            size: model.district_links,
+    pub fn new(model: Arc<Model>, plan: Forest, receipt: Receipt, seed: u64) -> Result<Self, Failure> {
+        let (network, checker) = (&model.network, model.checker()?);
+        let cells = Cells::new(network, model.district_links.div_ceil(CELLS_IN_DISTRICT));
+        let mut cell_of = vec![NONE; model.file.graph().vertex_count()];
+        network.vertices().for_each(|own| cell_of[network.in_file(own) as usize] = cells.of[own as usize]);
+        let (tally, schedule) = (Tally::new(checker, cell_of).map_err(rejected)?, Schedule::new(seed));
+        let outset = outset(network, &plan, &tally, &schedule);
+        let next_showing = Instant::now();
+        Ok(Self {
             model,
+            cells,
+            tally,
             plan,
             receipt,
-            seed,
-            passes: (0, Cost::MAX),
-            ages: Ages::default(),
+            schedule,
+            outset,
+            is_new: true,
             pass: None,
-            next_showing: Instant::now(),
+            next_showing,
+        })
+    }
+
+    /// Goes on from an outset, unless it is further on itself.
+    pub fn follow(&mut self, plan: Solution, outset: Outset) -> Result<(), Failure> {
+        let progress = |own: &Outset| (own.passes, own.outputs.len());
+        if !self.is_new && progress(&outset) <= progress(&self.outset.1) {
+            return Ok(());
         }
+        let (schedule, saved): (Schedule, PackedStatement) = decode(&outset.state)?;
+        let forest = Forest::decode(&self.model.network, &plan.bytes).ok_or_else(foreign)?;
+        // Another build may have drawn other cells. Then only the plan and the bound are kept.
+        if schedule.fits(&self.cells) && self.tally.restore(saved.unpack().ok_or_else(foreign)?).is_ok() {
+            (self.plan, self.schedule, self.outset, self.pass) = (forest, schedule, (plan, outset), None);
+            self.is_new = false;
+        }
+        Ok(())
     }
 
-    /// Only between passes.
-    pub fn take_lp(&mut self) -> SavedLp {
-        std::mem::take(&mut self.lp)
-    }
-
-    pub fn step(&mut self, crew: &Crew, context: &mut dyn Context) -> Result<Progress, Failure> {
-        let Some(pass) = &mut self.pass else {
-            self.pass = Some(crew.run(|| self.begin_pass()));
-            return Ok(Progress::Working);
+    /// Between passes it takes in what is good in `other`.
+    pub fn step(
+        &mut self,
+        crew: &Crew,
+        other: &Forest,
+        context: &mut dyn Context,
+    ) -> Result<Progress, Failure> {
+        let Some(pass) = &self.pass else {
+            self.pass = crew.run(|| self.begin_pass());
+            return Ok(match self.pass {
+                None => Progress::Outgrown,
+                Some(_) if std::mem::take(&mut self.is_new) => Progress::Marked,
+                Some(_) => Progress::Working,
+            });
         };
-        let (network, checker) = (&self.model.network, self.model.checker()?);
-        if pass.posted < pass.handover.count() {
-            let next = pass.posted..pass.handover.count().min(pass.posted + crew.threads());
-            let Pass { handover, effort, .. } = &*pass;
-            // A pass ends with its slowest district, so none should take much over a thread's share.
-            let share = handover.loads().iter().sum::<usize>().div_ceil(crew.threads() + context.helpers());
-            let make = |district| {
-                let (excerpt, order) =
-                    handover.cut_out(district, (network, &checker), (&self.lp, &self.plan), *effort)?;
-                let load = handover.loads()[district];
-                Ok((district, task(&excerpt, &order, load).wanting((load + share / 2) / share)))
-            };
-            let tasks =
-                crew.run(|| next.clone().into_par_iter().map(make).collect::<Result<Vec<_>, Failure>>())?;
-            pass.open.extend(
-                tasks.into_iter().map(|(district, task)| (district, context.board().post(vec![task]))),
-            );
-            pass.posted = next.end;
-            return Ok(Progress::Working);
+        if !pass.waiting.is_empty() {
+            return self.post(crew, context).map(|()| Progress::Working);
         }
-        if let Some((_, batch)) = pass.open.last_mut() {
+        if let Some(Open { work: Work::Posted(_, batch), .. }) =
+            self.pass.as_mut().and_then(|own| own.open.last_mut())
+        {
             batch.advance(run_task, &|| context.interrupted())?;
         }
-        self.collect(crew)?;
-        let is_over = self.pass.as_ref().is_some_and(|pass| pass.open.is_empty());
-        if is_over || Instant::now() >= self.next_showing {
+        self.collect()?;
+        let Some(pass) = self.pass.as_mut().filter(|pass| !pass.open.is_empty()) else {
+            self.show(crew, context)?;
+            crew.run(|| self.end_pass(other));
+            return Ok(Progress::Marked);
+        };
+        let is_marked = pass.unsaved_bytes > MOST_UNSAVED_BYTES;
+        pass.unsaved_bytes *= usize::from(!is_marked);
+        if Instant::now() >= self.next_showing {
             self.show(crew, context)?;
         }
-        Ok(if is_over { self.end_pass() } else { Progress::Working })
+        Ok(if is_marked { Progress::Marked } else { Progress::Working })
     }
 
-    fn begin_pass(&mut self) -> Pass {
-        let (network, passes) = (&self.model.network, self.passes.0);
-        let division = Division::new(network, &self.plan, self.size, &mut self.ages);
-        self.lp.age = if passes == 0 { 0 } else { WARM_AGE + passes };
-        let effort = Effort {
-            rounds: if passes == 0 { DISTRICT_ROUNDS.0 } else { DISTRICT_ROUNDS.1 + passes / 2 },
-            moves: DISTRICT_MOVES * u64::from(passes + 2).min(32) / 2,
-            gap: DISTRICT_GAPS * (self.passes.1 as f64 / self.plan.cost(network) as f64).min(0.002),
-            seed: search::mix(self.seed) ^ u64::from(passes),
+    fn begin_pass(&mut self) -> Option<Pass> {
+        let (network, cells) = (&self.model.network, &self.cells);
+        let survey = Survey::new(network, cells, &self.plan, &self.tally);
+        let (districts, effort) = self.schedule.next(&survey, self.model.district_links)?;
+        let (load, members) =
+            (districts.iter().map(|own| own.load).sum(), members(&districts, cells, &survey.owners));
+        let waiting = districts.into_iter().zip(members).rev().collect();
+        Some(Pass { effort, load, waiting, open: Vec::new(), has_news: false, unsaved_bytes: 0 })
+    }
+
+    /// As many as it has threads.
+    fn post(&mut self, crew: &Crew, context: &mut dyn Context) -> Result<(), Failure> {
+        let Self { model, plan, tally, outset, pass: Some(pass), .. } = self else { return Ok(()) };
+        let next = pass.waiting.split_off(pass.waiting.len().saturating_sub(crew.threads()));
+        // A pass ends with its slowest district, so none should take much over a thread's share.
+        let share = pass.load.div_ceil(crew.threads() + context.helpers()).clamp(1, MOST_THREAD_LOAD);
+        let make = |(district, members): &(District, Members)| {
+            let (order, loan) =
+                cut_out((&model.network, plan, tally), members, &district.cells, pass.effort)?;
+            Ok((task(&order, district.load).wanting((district.load + share / 2) / share), loan))
         };
-        let handover = Handover::new(network, division, std::mem::take(&mut self.lp.cuts));
-        Pass { handover, effort, posted: 0, open: Vec::new(), has_news: false }
+        let tasks = crew.run(|| next.par_iter().map(make).collect::<Result<Vec<_>, Failure>>())?;
+        for ((_, members), (task, loan)) in next.into_iter().zip(tasks).rev() {
+            let known = outset.1.outputs.iter().position(|own| own.0 == task.name());
+            let work = known
+                .map_or_else(|| Work::Posted(task.name(), context.board().post(vec![task])), Work::Known);
+            pass.open.push(Open { members, loan, work });
+        }
+        Ok(())
     }
 
     /// Takes in the districts that have ended. Any mixture of old and new ones is a plan, and a bound.
-    fn collect(&mut self, crew: &Crew) -> Result<(), Failure> {
-        let Some(pass) = &mut self.pass else { return Ok(()) };
-        let mut outputs = Vec::new();
-        pass.open.retain_mut(|(district, batch)| {
-            batch
-                .outputs()
-                .map(|own| outputs.extend(own.into_iter().map(|output| (*district, output))))
-                .is_none()
-        });
-        for outputs in outputs.chunks(crew.threads()) {
-            let shares: Vec<_> = crew.run(|| outputs.par_iter().map(|own| decode(&own.1)).collect());
-            for (&(district, _), share) in outputs.iter().zip(shares) {
-                pass.handover.put_back(
-                    district,
-                    &self.model.network,
-                    (&mut self.lp, &mut self.plan),
-                    share?,
-                )?;
+    fn collect(&mut self) -> Result<(), Failure> {
+        let Self { model, plan, tally, outset: (_, Outset { outputs, .. }), pass: Some(pass), .. } = self
+        else {
+            return Ok(());
+        };
+        for Open { work, .. } in &mut pass.open {
+            if let Work::Posted(name, batch) = work
+                && let Some([output]) = batch.outputs().as_deref()
+            {
+                pass.unsaved_bytes += output.len();
+                outputs.push((*name, ByteBuf::from(&output[..])));
+                *work = Work::Known(outputs.len() - 1);
+            }
+        }
+        for Open { members, loan, work } in pass.open.extract_if(.., |own| matches!(own.work, Work::Known(_)))
+        {
+            if let Work::Known(index) = work {
+                put_back((&model.network, plan, tally), &members, &loan, decode(&outputs[index].1)?)?;
                 pass.has_news = true;
             }
         }
         Ok(())
     }
 
-    /// Offers the plan, and has the duals checked.
+    /// Offers the plan and the bound.
     pub fn show(&mut self, crew: &Crew, context: &mut dyn Context) -> Result<(), Failure> {
-        self.collect(crew)?;
+        self.collect()?;
         let Some(pass) = self.pass.as_mut().filter(|pass| pass.has_news) else { return Ok(()) };
-        let (began, network, checker) = (Instant::now(), &self.model.network, self.model.checker()?);
-        let (cuts, mut receipt) = (Vec::from_iter(pass.handover.cuts.iter().flatten()), Ok(Receipt::BLANK));
-        crew.beside(
-            || receipt = receipt_of((&self.lp.feeds, &cuts), network, &checker),
-            || context.offer(self.plan.solution(network)),
-        );
-        self.receipt = self.receipt.or_higher(receipt?);
-        context.raise_bound(self.receipt.bound_at(checker.root()));
+        let began = Instant::now();
+        self.receipt = self.receipt.or_higher(self.tally.receipt());
+        context.offer(crew.run(|| self.plan.solution(&self.model.network)));
+        context.raise_bound(self.receipt.bound_at(self.model.checker()?.root()));
         (pass.has_news, self.next_showing) = (false, Instant::now() + SHOWING_PAUSE * began.elapsed());
         Ok(())
     }
 
-    /// Districts grow once a pass gains little.
-    fn end_pass(&mut self) -> Progress {
-        let Some(Pass { handover, .. }) = self.pass.take() else { return Progress::Working };
-        let (network, districts) = (&self.model.network, handover.count());
-        self.lp.cuts = handover.cuts.into_iter().flatten().collect();
-        let (cost, bound) = (self.plan.cost(network), self.receipt.claim());
-        let gap = cost.saturating_sub(bound);
-        tracing::debug!(districts, cost, bound, cuts = self.lp.cuts.len(), "a pass");
-        if gap as f64 > (1.0 - LEAST_PASS_CLOSING) * self.passes.1 as f64 {
-            self.size = (2 * self.size).min(MOST_DISTRICT_GROWTH * self.model.district_links);
+    fn end_pass(&mut self, other: &Forest) {
+        let network = &self.model.network;
+        if other.cost(network) < self.plan.cost(network) {
+            self.plan = crossover(network, self.plan.clone(), other.clone());
         }
-        self.passes = (self.passes.0 + 1, gap);
-        if gap == 0 || districts == 1 || 2 * self.size > network.links.len() {
-            Progress::Outgrown
-        } else {
-            Progress::PassEnded
-        }
+        (self.pass, self.outset) = (None, outset(network, &self.plan, &self.tally, &self.schedule));
     }
+}
+
+fn outset(network: &Network, plan: &Forest, tally: &Tally, schedule: &Schedule) -> (Solution, Outset) {
+    let (plan, state) =
+        rayon::join(|| plan.solution(network), || encode(&(schedule, PackedStatement::new(tally.save()))));
+    (plan, Outset { passes: schedule.passes, state, outputs: Vec::new() })
 }

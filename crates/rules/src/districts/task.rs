@@ -1,19 +1,19 @@
-//! One district's turn, on any machine: some rounds of its LP, and then a plan that follows them.
+//! One district's turn, on any machine: some rounds of its cells' LP, and then a plan that follows them.
 
+use super::wire::{PackedExcerpt, PackedStatement, decode, encode};
 use crate::blueprint::foreign;
 use crate::crew::{Crew, Stop};
 use crate::forest::Forest;
 use crate::heuristic::{improved, repaired};
 use crate::lp::{Lp, SavedLp};
 use crate::model::rejected;
-use crate::network::{LinkId, Network};
+use crate::network::{LinkId, NONE, Network, Part, Vertex};
 use crate::tuning::{DISTRICT_REST, TIME_PER_LINK};
-use proof::routes::excerpt::Excerpt;
-use rayon::prelude::*;
+use proof::routes::excerpt::{Excerpt, SHIFT};
 use search::tasks::{Block, Output, Task};
 use search::{Context, Failure, Unheeded};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::time::Instant;
 
 const KIND: &str = "district";
 
@@ -28,102 +28,105 @@ pub struct Effort {
     pub seed: u64,
 }
 
-/// What a district has of the whole LP and the whole plan, in its own numbers.
-#[derive(Serialize, Deserialize)]
-pub struct Share {
-    pub lp: SavedLp,
-    /// For each vertex, how far its link is from its absence.
-    pub choices: Vec<u32>,
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct Order {
-    pub share: Share,
-    /// What the rows across its border add to its links' costs.
-    pub surcharges: Vec<(LinkId, f64)>,
+    pub excerpt: PackedExcerpt,
+    /// For each place: how far its link in the plan is from its absence, and whether it is of the district's trees.
+    pub choices: Vec<(u32, bool)>,
     pub effort: Effort,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Outcome {
+    pub statement: PackedStatement,
+    /// For each place: 0, or one more than its new choice.
+    pub changes: Vec<u32>,
+}
+
 /// Its `load` is a guess at its work, in links.
-pub fn task(excerpt: &Excerpt, order: &Order, load: usize) -> Task {
-    Task::new(KIND, vec![Block::new(encode(excerpt)), Block::new(encode(order))])
+pub fn task(order: &Order, load: usize) -> Task {
+    Task::new(KIND, vec![Block::new(encode(order))])
         .lasting(TIME_PER_LINK * load as u32 * order.effort.rounds)
 }
 
 /// Runs a district's task, or any of the plain solver's.
 pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
-    let (KIND, [excerpt, order]) = (task.kind(), task.inputs()) else {
-        return areas::run_task(task, interrupted);
-    };
-    let work = |stop: &Stop, _: &_| {
-        let share = improve(&decode(excerpt.bytes())?, decode(order.bytes())?, stop)?;
-        Ok(share.map(|share| encode(&share).into()))
-    };
+    let (KIND, [order]) = (task.kind(), task.inputs()) else { return areas::run_task(task, interrupted) };
+    let work = |stop: &Stop, _: &_| Ok(improve(decode(order.bytes())?, stop)?.map(|own| encode(&own).into()));
     Crew::new(task.threads())?.attend(&mut Unheeded(interrupted), |own: &dyn Context| own.interrupted(), work)
 }
 
 /// `None` if it was stopped.
-fn improve(excerpt: &Excerpt, order: Order, stop: &Stop) -> Result<Option<Share>, Failure> {
-    let Order { share: Share { lp, choices }, surcharges, effort } = order;
-    let (notary, network) = (excerpt.notary().map_err(rejected)?, &Network::of_excerpt(excerpt));
-    let (closed, links) = network.closed();
+fn improve(Order { excerpt, choices, effort }: Order, stop: &Stop) -> Result<Option<Outcome>, Failure> {
+    let (began, excerpt) = (Instant::now(), excerpt.unpack().ok_or_else(foreign)?);
+    let (notary, mut network) = (excerpt.notary().map_err(rejected)?, Network::of_excerpt(&excerpt));
+    let fits = excerpt.places.iter().zip(&choices).all(|(place, own)| own.0 <= place.arcs);
+    if !fits || choices.len() != excerpt.places.len() {
+        return Err(foreign());
+    }
+    let chosen = Vec::from_iter(choices.iter().zip(0..).map(|(own, vertex)| network.absence(vertex) + own.0));
+    let open = network.fed(|vertex| excerpt.places[vertex as usize].cell.is_some());
+    let (lp, gap) = bound(&excerpt, &open, &plan_of(&open, &chosen)?, effort, stop)?;
+    let (statement, of_lp) = (notary.attest(lp.save().into_rows(&open)).map_err(rejected)?, began.elapsed());
+    let (links, mut changes) = ([&network, &open.network].map(|own| own.links.len()), vec![0; chosen.len()]);
+    // The plan guides itself, but in the open cells.
+    let mut guide = vec![0.0; network.links.len()];
+    chosen.iter().for_each(|&link| guide[link as usize] = 1.0);
+    open.links.iter().zip(&lp.values).for_each(|(&link, &value)| guide[link as usize] = value);
+    drop((lp, open, notary));
+    if gap > effort.gap && !stop.is_set() {
+        let own = network.closed(|vertex| choices[vertex as usize].1);
+        let guide = Vec::from_iter(own.links.iter().map(|&link| guide[link as usize]));
+        let starts = vec![repaired(&own.network, &guide, stop); rayon::current_num_threads().div_ceil(4)];
+        let (plan, _) = improved(
+            &own.network,
+            (plan_of(&own, &chosen)?, &starts),
+            &guide,
+            effort.moves,
+            effort.seed,
+            stop,
+        );
+        for link in plan.chosen.iter().map(|&link| own.links[link as usize]) {
+            let head = network.link(link).head;
+            changes[head as usize] =
+                u32::from(link != chosen[head as usize]) * (1 + link - network.absence(head));
+        }
+    }
+    tracing::debug!(?links, network.roots, gap, ?of_lp, took = ?began.elapsed(), "a district");
+    Ok((!stop.is_set()).then(|| Outcome { statement: PackedStatement::new(statement), changes }))
+}
+
+fn plan_of(part: &Part, chosen: &[LinkId]) -> Result<Forest, Failure> {
     let link =
-        |(choice, vertex)| Some(links.binary_search(&(network.absence(vertex) + choice)).ok()? as LinkId);
-    let chosen =
-        (choices.len() == network.points.len()).then(|| choices.into_iter().zip(0..).map(link).collect());
-    let mut plan = Forest { chosen: chosen.flatten().filter(|_| lp.fits(network)).ok_or_else(foreign)? };
-    let (began, cost) = (std::time::Instant::now(), plan.cost(&closed) as f64);
-    let mut lp = Lp::new(network, lp, plan.mean_cost(&closed), &surcharges);
-    let (first_bound, first_age) = (lp.bound, lp.age);
-    // A plan of its own pays the surcharges too.
-    let charged = |plan: &Forest| {
-        let paid = surcharges
-            .iter()
-            .filter(|&&(link, _)| links[plan.chosen[network.link(link).head as usize] as usize] == link);
-        plan.cost(&closed) as f64 + paid.map(|own| own.1).sum::<f64>()
-    };
-    let (ceiling, enough) = (charged(&plan), effort.gap * cost);
-    while lp.age < first_age + effort.rounds && ceiling - lp.bound > enough && !stop.is_set() {
+        |&vertex: &Vertex| Some(part.numbers[chosen[vertex as usize] as usize]).filter(|&own| own != NONE);
+    Ok(Forest { chosen: part.vertices.iter().map(link).collect::<Option<_>>().ok_or_else(foreign)? })
+}
+
+/// The LP of the open cells. Also returns the share by which the plan is above it.
+fn bound(
+    excerpt: &Excerpt,
+    open: &Part,
+    plan: &Forest,
+    effort: Effort,
+    stop: &Stop,
+) -> Result<(Lp, f64), Failure> {
+    let (network, unit) = (&open.network, f64::from(1 << SHIFT));
+    let surcharges = excerpt.surcharges.iter().map(|own| (open.numbers[own.0 as usize], own.1 as f64 / unit));
+    let (surcharges, saved) =
+        (Vec::from_iter(surcharges), SavedLp::at(network, plan).with_rows(open, &excerpt.rows));
+    let mut lp = Lp::new(network, saved.ok_or_else(foreign)?, plan.mean_cost(network), &surcharges);
+    // A plan pays the surcharges too.
+    let (cost, paid) =
+        (plan.cost(network) as f64 + 1.0, surcharges.iter().filter(|own| plan.uses(network, own.0)));
+    let (ceiling, enough) = (cost + paid.map(|own| own.1).sum::<f64>(), effort.gap * cost);
+    while lp.age < effort.rounds && ceiling - lp.bound > enough && !stop.is_set() {
         let before = lp.bound;
         lp.round(network, effort.seed, ceiling, stop);
-        if (lp.bound - before).abs().max((lp.cost - lp.bound).abs()) < DISTRICT_REST * enough
-            && lp.age > first_age + 1
-        {
+        if (lp.bound - before).abs().max((lp.cost - lp.bound).abs()) < DISTRICT_REST * enough && lp.age > 1 {
             break;
         }
     }
-    let of_lp = began.elapsed();
-    if ceiling - lp.bound > enough {
-        let guide = Vec::from_iter(links.iter().map(|&link| lp.values[link as usize]));
-        let rounded = repaired(&closed, &guide, stop);
-        let starts = vec![rounded; rayon::current_num_threads().div_ceil(4)];
-        plan = improved(&closed, (plan, &starts), &guide, effort.moves, effort.seed, stop).0;
-    }
-    if stop.is_set() {
-        return Ok(None);
-    }
-    let of_plan = began.elapsed() - of_lp;
-    let share = Share {
-        lp: lp.save().sealed(network, &notary),
-        choices: plan
-            .chosen
-            .par_iter()
-            .enumerate()
-            .map(|(at, &link)| links[link as usize] - network.absence(at as u32))
-            .collect(),
-    };
-    let gaps = [ceiling - first_bound, charged(&plan) - lp.bound, lp.cost - lp.bound]
-        .map(|gap| (gap / cost * 1e6) as i64);
-    let (links, rounds) = (network.links.len(), lp.age - first_age);
-    tracing::debug!(links, network.roots, rounds, ?gaps, ?of_lp, ?of_plan, took = ?began.elapsed(), "a district");
-    Ok(Some(share))
-}
-
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    let plain = postcard::to_stdvec(value).expect("it holds only numbers and lists");
-    zstd::bulk::compress(&plain, 1).expect("memory takes any write")
-}
-
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
-    postcard::from_bytes(&zstd::decode_all(bytes).map_err(|_| foreign())?).map_err(|_| foreign())
+    lp.settle(network, ceiling, stop);
+    let gap = (ceiling - lp.bound) / cost;
+    Ok((lp, gap))
 }

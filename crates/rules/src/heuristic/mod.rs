@@ -17,11 +17,6 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use rayon::prelude::*;
 
-/// By Prim's algorithm, with no regard to the rule.
-pub fn spanning_forest(network: &Network) -> Forest {
-    rounding::round(network, &vec![0.0; network.links.len()])
-}
-
 /// The guide's own forest, mended.
 pub fn repaired(network: &Network, guide: &[f64], stop: &Stop) -> Forest {
     graft::graft(network, rounding::round(network, guide), guide, stop)

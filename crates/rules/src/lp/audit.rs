@@ -6,7 +6,6 @@ use crate::row::Cut;
 use proof::Checked;
 use proof::format::{Record, RouteCut, RouteNode, RouteRecord};
 use proof::routes::PassedCut;
-use proof::routes::excerpt::Seal;
 use search::{Decision, Failure, Receipt};
 use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
@@ -18,38 +17,27 @@ const FINEST_SHIFT: i32 = 26;
 pub(super) struct SharedCut {
     pub cut: Cut,
     pub hash: u64,
-    pub seal: Option<Seal>,
     passed: OnceLock<Box<Checked<PassedCut>>>,
 }
 
 impl SharedCut {
-    pub fn new(cut: Cut, seal: Option<Seal>) -> Arc<Self> {
-        Arc::new(Self { hash: rustc_hash::FxBuildHasher.hash_one(&cut), cut, seal, passed: OnceLock::new() })
+    pub fn new(cut: Cut) -> Arc<Self> {
+        Arc::new(Self { hash: rustc_hash::FxBuildHasher.hash_one(&cut), cut, passed: OnceLock::new() })
     }
 
     pub fn passed(&self, network: &Network, checker: &proof::routes::Network) -> &Checked<PassedCut> {
-        self.passed.get_or_init(|| pass(network, checker, &self.cut, self.seal).into())
+        self.passed.get_or_init(|| pass(network, checker, &self.cut).into())
     }
 }
 
-/// One with a seal is not searched again.
-pub fn pass(
-    network: &Network,
-    checker: &proof::routes::Network,
-    cut: &Cut,
-    seal: Option<Seal>,
-) -> Checked<PassedCut> {
+fn pass(network: &Network, checker: &proof::routes::Network, cut: &Cut) -> Checked<PassedCut> {
     let mut weights = Vec::from_iter(cut.links.iter().map(|&link| (network.choice(link), 1)));
     weights.sort_unstable();
-    let cut = RouteCut { site: network.in_file(cut.site), margin: 1, weights };
-    match seal {
-        Some(seal) => seal.open(checker, cut),
-        None => proof::routes::pass(checker, cut),
-    }
+    proof::routes::pass(checker, RouteCut { site: network.in_file(cut.site), margin: 1, weights })
 }
 
 /// A cut that the checker refuses is a bug. It costs only its share of the bound.
-pub fn unless_refused<T, E: std::fmt::Display>(checked: Result<T, E>) -> Option<T> {
+fn unless_refused<T, E: std::fmt::Display>(checked: Result<T, E>) -> Option<T> {
     checked
         .inspect_err(|why| {
             debug_assert!(false, "the checker refused a cut: {why}");

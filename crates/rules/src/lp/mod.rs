@@ -9,20 +9,22 @@ mod steps;
 #[cfg(test)]
 mod tests;
 
-pub use saved::{SavedCut, SavedLp, receipt_of};
+pub use saved::SavedLp;
 
 use crate::crew::Stop;
 use crate::network::{LinkId, Network};
-use crate::row::{Cut, feed};
+use crate::row::feed;
 use crate::separate::{Hits, Streets, separate};
 use crate::tuning::{
-    BALANCE, FEW_NEW_ROWS, FIRST_STEPS, IDLE_ROUNDS, MOST_STEPS, NEARLY_TIGHT, SHORT_ROW, TOLERANCES,
+    BALANCE, FEW_NEW_ROWS, FIRST_STEPS, IDLE_ROUNDS, MOST_STEPS, NEARLY_TIGHT, SETTLING, SETTLING_STEPS,
+    SHORT_ROW, TOLERANCES,
 };
 use audit::{SharedCut, Witness};
 use layout::{Layout, Lists, MOST_WIDTH};
 use packing::{Source, Start};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
+use saved::SavedCut;
 use search::{Cost, Decision, Failure};
 use std::cmp::Ordering::Equal;
 use std::sync::Arc;
@@ -74,11 +76,8 @@ impl Lp {
     pub fn new(network: &Network, saved: SavedLp, mean_cost: f64, surcharges: &[(LinkId, f64)]) -> Self {
         let mut costs = Vec::from_iter(network.links.iter().map(|link| link.cost as f64));
         surcharges.iter().for_each(|&(link, amount)| costs[link as usize] += amount);
-        let priced = |own: SavedCut| PricedCut {
-            shared: SharedCut::new(own.cut, own.seal),
-            dual: own.dual,
-            idle_rounds: 0,
-        };
+        let priced =
+            |own: SavedCut| PricedCut { shared: SharedCut::new(own.cut), dual: own.dual, idle_rounds: 0 };
         let (reduced, broken, hits, bound, cost, work) = Default::default();
         let mut lp = Self {
             is_barred: vec![false; costs.len()],
@@ -100,8 +99,7 @@ impl Lp {
     }
 
     pub fn save(&self) -> SavedLp {
-        let saved =
-            |own: &PricedCut| SavedCut { cut: own.shared.cut.clone(), dual: own.dual, seal: own.shared.seal };
+        let saved = |own: &PricedCut| SavedCut { cut: own.shared.cut.clone(), dual: own.dual };
         SavedLp {
             cuts: self.cuts.iter().filter(|own| own.dual > 0.0).map(saved).collect(),
             feeds: self.feeds.clone(),
@@ -152,8 +150,18 @@ impl Lp {
         self.age += 1;
         self.tolerance = self.tolerance.min(TOLERANCES[1].max(3.0 * TOLERANCES[0] / f64::from(self.age)));
         let added = self.renew_cuts(network, search::mix(seed) ^ u64::from(self.age), stop);
-        self.step(network, (FIRST_STEPS + 3 * self.age).min(MOST_STEPS), cutoff, stop);
+        self.step(network, (FIRST_STEPS + 4 * self.age).min(MOST_STEPS), cutoff, stop);
         added
+    }
+
+    /// Brings the duals to rest on the rows that it has, by ever shorter steps. The values come nearer to keeping those.
+    pub fn settle(&mut self, network: &Network, cutoff: f64, stop: &Stop) {
+        let age = self.age;
+        for factor in SETTLING {
+            self.age = age.max(1) * factor;
+            self.step(network, SETTLING_STEPS, cutoff, stop);
+        }
+        self.age = age;
     }
 
     /// Drops the cuts that have long been idle, and adds broken ones. Returns how many.
@@ -177,8 +185,7 @@ impl Lp {
         });
         let mut known = FxHashSet::from_iter(self.cuts.iter().map(|own| own.shared.hash));
         let before = self.cuts.len();
-        let found =
-            found.into_iter().map(|cut: Cut| SharedCut::new(cut, None)).filter(|own| known.insert(own.hash));
+        let found = found.into_iter().map(SharedCut::new).filter(|own| known.insert(own.hash));
         self.cuts.extend(found.map(|shared| PricedCut { shared, dual: 0.0, idle_rounds: 0 }));
         // Cuts in this order read columns that are near each other.
         self.cuts.par_sort_by_cached_key(|own| own.shared.cut.site);

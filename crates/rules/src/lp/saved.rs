@@ -1,20 +1,16 @@
 //! What another machine needs to go on from an LP.
 
-use super::audit::{audit, pass, unless_refused};
 use crate::forest::Forest;
-use crate::network::Network;
+use crate::network::{NONE, Network, Part, Vertex};
 use crate::row::Cut;
-use proof::routes::excerpt::{Notary, Seal};
-use rayon::prelude::*;
-use search::{Failure, Receipt};
+use proof::routes::excerpt::{Row, SHIFT, Terms};
+use proof::routes::renumbered;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SavedCut {
     pub cut: Cut,
     pub dual: f64,
-    /// If a district's checker has passed it.
-    pub seal: Option<Seal>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -46,30 +42,29 @@ impl SavedLp {
             && self.cuts.iter().all(|own| own.cut.fits(network) && is_dual(own.dual))
     }
 
-    /// Has a district's checker pass the new cuts, and drops the digits that would only make it larger on the way.
-    #[must_use]
-    pub fn sealed(mut self, network: &Network, notary: &Notary) -> Self {
-        self.cuts.par_iter_mut().filter(|own| own.seal.is_none()).for_each(
-            |SavedCut { cut, seal, .. }| {
-                let ways = Vec::from_iter(cut.links.iter().map(|&link| network.way(link)));
-                *seal = unless_refused(notary.seal(cut.site, &ways));
-            },
-        );
-        self.cuts.retain(|own| own.seal.is_some());
-        let duals = self.cuts.iter_mut().map(|own| &mut own.dual).chain(&mut self.feeds);
-        duals.for_each(|dual| *dual = f64::from_bits((dual.to_bits() + (1 << 31)) >> 32 << 32));
-        self.values.iter_mut().for_each(|value| *value = (*value * 4096.0).round() / 4096.0);
-        self
+    /// With these rows of the excerpt that the part is of. `None` unless they fit.
+    pub fn with_rows(mut self, part: &Part, rows: &[Row]) -> Option<Self> {
+        let place = |site: Vertex| part.vertices.binary_search(&site).map_or(NONE, |own| own as Vertex);
+        let link = |choice: u32| part.numbers.get(choice as usize).copied().unwrap_or(NONE);
+        for Row { terms, price } in rows {
+            let dual = *price as f64 / f64::from(1 << SHIFT);
+            match renumbered(terms, place, link) {
+                Terms::Feed(link) => *self.feeds.get_mut(link as usize)? = dual,
+                Terms::Cut(site, links) => self.cuts.push(SavedCut { cut: Cut { site, links }, dual }),
+            }
+        }
+        self.fits(&part.network).then_some(self)
     }
-}
 
-/// What the checker makes of these duals, at the root.
-pub fn receipt_of(
-    (feeds, cuts): (&[f64], &[&SavedCut]),
-    network: &Network,
-    checker: &proof::routes::Network,
-) -> Result<Receipt, Failure> {
-    let passed: Vec<_> = cuts.par_iter().map(|own| pass(network, checker, &own.cut, own.seal)).collect();
-    let cuts = passed.iter().zip(cuts.iter().map(|own| own.dual)).collect();
-    Ok(audit((feeds, cuts), network, checker, &[])?.receipt)
+    /// The other way round. A price loses the digits that would only make it larger on its way.
+    pub fn into_rows(self, part: &Part) -> Vec<Row> {
+        let feeds = self.feeds.into_iter().zip(0..).map(|(dual, link)| (Terms::Feed(link), dual));
+        let cuts =
+            self.cuts.into_iter().map(|SavedCut { cut, dual }| (Terms::Cut(cut.site, cut.links), dual));
+        let row = |(terms, dual): (Terms, f64)| Row {
+            terms: renumbered(&terms, |site| part.vertices[site as usize], |link| part.links[link as usize]),
+            price: (f64::from_bits((dual.to_bits() + (1 << 36)) >> 37 << 37) * f64::from(1 << SHIFT)) as u64,
+        };
+        feeds.chain(cuts).filter(|own| own.1 > 0.0).map(row).filter(|own| own.price > 0).collect()
+    }
 }

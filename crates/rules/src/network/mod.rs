@@ -6,8 +6,11 @@ mod excerpt;
 mod file;
 mod frontier;
 
+pub use excerpt::Part;
 pub use frontier::Frontier;
 
+use crate::tuning::COUNTRY_EDGES;
+use rayon::prelude::*;
 use search::Cost;
 use std::ops::Range;
 use steiner::graph::EdgeId;
@@ -99,6 +102,19 @@ impl Network {
             forgone,
             is_feasible: true,
         }
+    }
+
+    /// Works on the parts of a range, in their order. A country's are shared between all threads.
+    pub fn in_parts<T: Send>(&self, all: Range<u32>, work: impl Fn(Range<u32>) -> T + Sync) -> Vec<T> {
+        if self.file_edges < COUNTRY_EDGES {
+            return vec![work(all)];
+        }
+        let size = all.len().div_ceil(16 * rayon::current_num_threads()).max(1);
+        all.clone()
+            .into_par_iter()
+            .step_by(size)
+            .map(|first| work(first..all.end.min(first + size as u32)))
+            .collect()
     }
 
     pub fn link(&self, link: LinkId) -> &Link {

@@ -1,14 +1,15 @@
-//! A map that is divided into districts has the same optimum, and its checker seals only true cuts.
+//! A map that is divided into districts has the same optimum, its passes can be taken over, and its tally is a bound.
 
 use crate::common::{certify, certify_instance, check, divided, seeds};
-use crate::maps::{Kind, Map};
+use crate::maps::{Kind, Map, Place};
 use crate::stages::Listener;
-use proof::format::RouteCut;
-use proof::routes::excerpt::Excerpt;
+use proof::routes::Tally;
+use proof::routes::excerpt::{Excerpt, NONE, Notary, Row, SHIFT, Terms};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use search::{Context, Cost, Instance as _, Slice};
+use search::tasks::{Name, Notice};
+use search::{Context, Cost, Instance as _, Presolved, Presolver, Slice};
 use steiner::{Assurance, Ruled};
 
 pub fn country(seed: u64, side: usize) -> Map {
@@ -29,77 +30,135 @@ fn tiny_maps_in_districts_have_the_optimum_of_brute_force() {
     }
 }
 
+/// Runs until its next draft. Also returns the names of the tasks that it has posted.
+fn next_draft(presolver: &mut dyn Presolver, heard: &mut Listener) -> (Vec<u8>, Vec<Name>) {
+    heard.board.attend();
+    let draft = loop {
+        match presolver.run(1, heard).unwrap() {
+            Slice::Draft(draft) | Slice::Done(Presolved::Plan(draft)) => break draft,
+            _ => {}
+        }
+    };
+    let posted = heard.board.take_notices().into_iter().flat_map(|notice| match notice {
+        Notice::Posted(tasks) => tasks,
+        _ => Vec::new(),
+    });
+    (draft, posted.map(|task| task.name()).collect())
+}
+
+fn listener(enough: Cost) -> Listener {
+    Listener { enough, ..Listener::default() }
+}
+
 #[test]
-fn passes_show_only_true_things_close_most_of_the_gap_and_can_be_taken_over() {
+fn passes_show_only_true_things_close_most_of_the_gap_and_a_successor_repeats_none() {
     for seed in seeds(0..4) {
         let map = country(seed, 24);
         let optimum = certify(&map, 2).optimum.unwrap().1;
         let instance = divided(&map.text(), Assurance::Verify, 400);
-        let listener = || Listener { enough: Cost::MAX, ..Listener::default() };
-        let (mut presolver, mut heard) = (instance.presolver(seed), listener());
-        heard.board.attend();
-        let mut drafts = Vec::new();
-        while drafts.len() < 3 {
-            match presolver.run(1, &mut heard).unwrap() {
-                Slice::Draft(draft) => drafts.push(draft),
-                Slice::Done(_) => panic!("seed {seed} has ended after {} passes", drafts.len()),
-                Slice::Paused | Slice::Bookmark(_) => {}
-            }
-        }
-        let draft = drafts.pop().unwrap();
-        assert!(heard.board.take_notices().len() > 9, "seed {seed} was not divided");
+        let (mut presolver, mut heard) = (instance.presolver(seed), listener(Cost::MAX));
+        let mut passes = Vec::from_iter((0..4).map(|_| next_draft(&mut *presolver, &mut heard)));
+        passes.drain(..passes.iter().position(|pass| pass.1.len() > 3).expect("it is divided") - 1);
         for solution in &heard.solutions {
             let edges = instance.edges_of(&solution.bytes).unwrap().into_iter().map(|edge| edge as usize);
             assert_eq!(map.cost_of(&Vec::from_iter(edges)), Some(solution.cost), "seed {seed}");
         }
-        let (bound, cost) = (instance.open(&draft).unwrap().lower_bound(&[0]), heard.cutoff());
+        let (bound, cost) =
+            (instance.open(&passes.last().unwrap().0).unwrap().lower_bound(&[0]), heard.cutoff());
         assert_eq!(heard.bounds.iter().max(), Some(&bound), "seed {seed}");
         assert!(bound <= optimum && 20 * (cost - bound) < cost, "seed {seed}: {bound}, {optimum}, {cost}");
 
-        let (mut successor, mut heard) = (instance.presolver(1), listener());
-        successor.follow(&draft).unwrap();
-        while matches!(successor.run(1, &mut heard).unwrap(), Slice::Paused) {}
-        assert!(heard.cutoff() <= cost && (bound..=optimum).contains(&heard.bounds[0]), "seed {seed}");
+        // It has another seed, and has heard of a better plan than its draft's. So outputs are found by their names.
+        for pair in passes.windows(2) {
+            let (mut successor, mut told) = (instance.presolver(!seed), listener(Cost::MAX));
+            told.solutions.extend(heard.best());
+            successor.follow(&pair[0].0).unwrap();
+            assert_eq!(next_draft(&mut *successor, &mut told).1, pair[1].1, "seed {seed}");
+        }
     }
 }
 
-/// Each cut is lightened for as long as the excerpt seals it.
 #[test]
-fn a_sealed_cut_passes_in_the_whole_network_and_no_other_has_its_seal() {
-    let mut sealed = 0;
+fn a_pass_that_is_stopped_goes_on_with_the_districts_that_are_left() {
+    let instance = divided(&country(0, 24).text(), Assurance::Verify, 400);
+    let (mut presolver, mut heard) = (instance.presolver(0), listener(Cost::MAX));
+    let (mut first, _) = next_draft(&mut *presolver, &mut heard);
+    let (whole, all) = loop {
+        match next_draft(&mut *presolver, &mut heard) {
+            (draft, all) if all.is_empty() => first = draft,
+            pass => break pass,
+        }
+    };
+    let (mut stopped, mut successor) = (instance.presolver(1), instance.presolver(2));
+    stopped.follow(&first).unwrap();
+    successor.follow(&next_draft(&mut *stopped, &mut listener(0)).0).unwrap();
+    let (draft, rest) = next_draft(&mut *successor, &mut listener(Cost::MAX));
+    assert!(!rest.is_empty() && rest.len() < all.len() && rest.iter().all(|name| all.contains(name)));
+    assert!(draft == whole, "the pass has ended otherwise");
+}
+
+/// A feed, or a cut that is lightened for as long as the notary passes it. Its terms may lie anywhere.
+fn any_terms(excerpt: &Excerpt, notary: &Notary, random: &mut Pcg64Mcg) -> Terms {
+    let mut arcs =
+        Vec::from_iter((0..).zip(&excerpt.choices).filter(|own| own.1.tail != NONE).map(|own| own.0));
+    let (site, choices) = (random.random_range(0..excerpt.places.len() as u32), excerpt.choices.len() as u32);
+    if random.random() {
+        return Terms::Feed(random.random_range(0..choices));
+    }
+    for _ in 0..3 * choices {
+        let arc = random.random_range(0..choices);
+        let fewer = Vec::from_iter(arcs.iter().copied().filter(|&own| own != arc));
+        arcs = if notary.pass(&Terms::Cut(site, fewer[..].into())).is_ok() { fewer } else { arcs };
+    }
+    Terms::Cut(site, arcs.into())
+}
+
+/// A tally takes only what raises it, so this climbs.
+#[test]
+fn no_prices_of_any_cells_lift_a_tally_past_the_optimum() {
+    let (mut raised, mut crossing) = (0, 0);
     for seed in seeds(0..200) {
         let (map, random) = (Map::tiny(seed), &mut Pcg64Mcg::seed_from_u64(!seed));
-        let [file, other] =
-            [&map, &Map::tiny(seed + 1)].map(|map| proof::Instance::parse(map.text().as_bytes()).unwrap());
-        let (network, mut vertices) = (file.routes().unwrap(), Vec::from_iter(0..map.places.len() as u32));
-        vertices.shuffle(random);
-        vertices.truncate(random.random_range(1..=vertices.len()));
-        let excerpt = Excerpt::new(network, &vertices).unwrap();
-        let notary = excerpt.notary().unwrap();
-        for (&site, number) in
-            vertices.iter().zip(1..).filter(|own| map.places[*own.0 as usize].kind != Kind::Root)
-        {
-            let mut closed = Vec::from_iter(0..excerpt.ways().len() as u32);
-            for _ in 0..2 * closed.len() {
-                let way = random.random_range(0..excerpt.ways().len() as u32);
-                let fewer = Vec::from_iter(closed.iter().copied().filter(|&own| own != way));
-                closed = if notary.seal(number, &fewer).is_ok() { fewer } else { closed };
+        let Some(optimum) = map.optimum() else { continue };
+        let network = proof::Instance::parse(map.text().as_bytes()).unwrap().routes().unwrap().clone();
+        let count = 3.min(map.places.len() as u32 - 1).max(1);
+        let cell =
+            |place: &Place| if place.kind == Kind::Root { NONE } else { random.random_range(0..count) };
+        let cell_of = Vec::from_iter(map.places.iter().map(cell));
+        let new = || Tally::new(network.clone(), cell_of.clone()).unwrap();
+        let mut tally = new();
+        for _ in 0..60 {
+            let cells =
+                Vec::from_iter((0..3).filter(|cell| cell_of.contains(cell) && random.random_bool(0.7)));
+            let is_lent = |&vertex: &u32| cells.contains(&cell_of[vertex as usize]) || random.random();
+            let mut vertices = Vec::from_iter((0..cell_of.len() as u32).filter(is_lent));
+            vertices.shuffle(random);
+            let (excerpt, loan) = tally.lend(&vertices, &cells).unwrap();
+            let (notary, mut rows) = (excerpt.notary().unwrap(), excerpt.rows.clone());
+            for _ in 0..3 {
+                let terms = any_terms(&excerpt, &notary, random);
+                let row = Row { terms, price: random.random_range(0..=optimum << (SHIFT - 2)) };
+                rows.extend(notary.attest(vec![row.clone()]).map(|_| row));
             }
-            let mut weights =
-                Vec::from_iter(closed.iter().map(|&way| (excerpt.ways()[way as usize].number, 1)));
-            weights.sort_unstable();
-            let (seal, cut) = (notary.seal(number, &closed).unwrap(), RouteCut { site, margin: 1, weights });
-            assert!(proof::routes::pass(network, cut.clone()).is_ok(), "seed {seed}");
-            assert!(
-                seal.open(network, cut.clone()).is_ok()
-                    && seal.open(other.routes().unwrap(), cut.clone()).is_err()
-            );
-            if let [_, rest @ ..] = &cut.weights[..] {
-                assert!(seal.open(network, RouteCut { weights: rest.to_vec(), ..cut.clone() }).is_err());
-                assert!(seal.open(network, RouteCut { margin: 2, ..cut.clone() }).is_err());
-                sealed += 1;
+            let (before, statement) = (tally.receipt(), || notary.attest(rows.clone()).unwrap());
+            let mut damaged = statement();
+            if let Some(bound) = damaged.bounds.first_mut() {
+                *bound += 1;
+                assert!(tally.settle(&loan, damaged).is_err(), "seed {seed}");
             }
+            tally.settle(&loan, statement()).unwrap();
+            let bound = tally.receipt().bound_at(network.root());
+            assert!((before.claim()..=optimum).contains(&bound), "seed {seed}: {bound} and {optimum}");
+            assert!(bound == before.claim() || tally.settle(&loan, statement()).is_err(), "seed {seed}");
+            raised += usize::from(bound > before.claim());
         }
+        crossing += tally.rows().count();
+        let mut other = new();
+        other.restore(tally.save()).unwrap();
+        assert!(other.receipt() == tally.receipt() && other.rows().eq(tally.rows()), "seed {seed}");
+        let shifted = Vec::from_iter(cell_of.iter().map(|&cell| cell.saturating_add(1)));
+        let mut other = Tally::new(network.clone(), shifted.clone()).unwrap();
+        assert!(shifted == cell_of || other.restore(tally.save()).is_err(), "seed {seed}");
     }
-    assert!(sealed > 200, "only {sealed} were sealed");
+    assert!(raised > 300 && crossing > 300, "only {raised} were raised, with {crossing} rows between cells");
 }

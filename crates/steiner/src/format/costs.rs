@@ -228,8 +228,7 @@ impl StatedGraph<'_> {
         sites.roots.dedup();
         sites.groups.dedup();
         let sites = Arc::new(sites);
-        let same = (graph.clone(), sites.clone());
-        Counted { model: LazyModel::new(Box::new(move || Model::new(&same.0, &same.1))), graph, sites }
+        Counted { model: Model::lazy(&graph, &sites), graph, sites }
     }
 
     /// Starts from whole numbers, and adds as many places as the tree in hand leaves room for.

@@ -77,6 +77,11 @@ impl Model {
         Self::without_penalties(file, sites).unwrap_or_else(|| Self::built(Builder::new(file, sites)))
     }
 
+    pub fn lazy(file: &Arc<Graph>, sites: &Arc<Sites>) -> LazyModel {
+        let (file, sites) = (file.clone(), sites.clone());
+        LazyModel::new(Box::new(move || Self::new(&file, &sites)))
+    }
+
     /// `None` if the file has none, or no plan without them.
     pub fn without_penalties(file: &Graph, sites: &Sites) -> Option<Self> {
         penalties::left_out(file, sites).find_map(|(file, sites)| {
