@@ -31,6 +31,8 @@ The first version counted a bare `#[test]` function and a `mod` line as uses, an
 
 ## What it cannot see
 
+It missed macros at first, and with them a circle in `history/check`. They now count as definitions.
+
 Calls of methods, since that takes types. Two files that each add methods to one type may call each other unseen.
 
 ## The large crates

@@ -46,10 +46,11 @@ impl Module {
     }
 
     fn define(&mut self, keyword: &str, after: &[TokenTree]) {
+        let after = if keyword == "macro_rules" { after.get(1..).unwrap_or_default() } else { after };
         let [TokenTree::Ident(name), next, ..] = after else { return };
         match keyword {
             "mod" if next.to_string() == ";" => self.children.push(name.to_string()),
-            "struct" | "enum" | "trait" | "type" | "fn" | "const" | "static" | "mod" => {
+            "struct" | "enum" | "trait" | "type" | "fn" | "const" | "static" | "mod" | "macro_rules" => {
                 self.defined.insert(name.to_string());
             }
             _ => {}

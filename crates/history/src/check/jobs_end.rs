@@ -2,7 +2,8 @@
 
 use super::Evidence;
 use super::evidence::Story;
-use super::findings::{Findings, require};
+use super::findings::Findings;
+use super::require::require;
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {
     let Some(end) = evidence.end else { return };

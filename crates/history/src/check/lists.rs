@@ -1,7 +1,8 @@
 //! A list has every job that a client had been told of, and none that had been forgotten. So a name means the latest job.
 
 use super::Evidence;
-use super::findings::{Findings, require};
+use super::findings::Findings;
+use super::require::require;
 use crate::{Call, Event, Request, Seconds};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};

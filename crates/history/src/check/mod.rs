@@ -10,6 +10,7 @@ mod never_early;
 mod never_worse;
 mod one_job;
 mod optimal;
+mod require;
 mod stays_ended;
 mod survives;
 mod throughput;

@@ -1,7 +1,8 @@
 //! A submission is one job however often it is retried, and a new ticket makes a new job.
 
 use super::Evidence;
-use super::findings::{Findings, require};
+use super::findings::Findings;
+use super::require::require;
 use crate::{Event, Request};
 use serde::Deserialize;
 use std::collections::HashMap;

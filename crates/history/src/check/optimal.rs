@@ -2,7 +2,8 @@
 
 use super::Evidence;
 use super::evidence::{File, Story, Told};
-use super::findings::{Findings, require};
+use super::findings::Findings;
+use super::require::require;
 use crate::{Cost, Optimum, Request, Status};
 
 pub fn check(evidence: &Evidence, findings: &mut Findings) {

@@ -2,7 +2,8 @@
 
 use super::Evidence;
 use super::evidence::Story;
-use super::findings::{Findings, require};
+use super::findings::Findings;
+use super::require::require;
 use crate::{Call, Seconds, Status};
 use std::collections::BTreeMap;
 

@@ -6,7 +6,8 @@
 
 use super::Evidence;
 use super::evidence::{Effort, File, SPREAD, Story, Timeline, Work};
-use super::findings::{Findings, quantile, require};
+use super::findings::{Findings, quantile};
+use super::require::require;
 use crate::{Event, Seconds, Status, seconds_to_recover};
 
 const LIMIT: Seconds = 60.0;

@@ -5,8 +5,9 @@
 
 use super::Evidence;
 use super::evidence::{SPREAD, Story, Timeline, Told};
-use super::findings::{Findings, require};
+use super::findings::Findings;
 use super::never_early::earliest_proof;
+use super::require::require;
 use crate::fleet::Fleet;
 use crate::{Acknowledged, Event, PeerIndex, Seconds};
 use std::collections::{BTreeMap, BTreeSet, HashMap};

@@ -1,7 +1,8 @@
 //! The history can be judged, and every reply is one that `docs/reference/api.md` allows for a valid request.
 
 use super::Evidence;
-use super::findings::{Findings, require};
+use super::findings::Findings;
+use super::require::require;
 use crate::{Call, Event, Reply, Status};
 
 /// Busy, cut off, or tired of a stalled upload.

@@ -1,7 +1,7 @@
 //! The checker's own reading of a job's file, which it takes to be valid.
 
 use crate::Cost;
-use crate::check::findings::require;
+use crate::check::require::require;
 use std::collections::{HashMap, HashSet};
 use std::str::FromStr;
 
