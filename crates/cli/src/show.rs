@@ -163,10 +163,13 @@ pub fn keepers(keepers: &Keepers) -> Result<()> {
 
 /// Its first columns hold words, and the rest numbers.
 pub fn layer<const COLUMNS: usize>(layer: &Layer, words: usize) -> Result<()> {
-    let names: [&str; COLUMNS] = std::array::from_fn(|column| layer.columns[column]);
+    columns(layer, &layer.columns[..COLUMNS], words)
+}
+
+pub fn columns(layer: &Layer, names: &[&str], words: usize) -> Result<()> {
     let cell = |row: &Row, name| row.fields.text(&[name]).unwrap_or_default().replace(char::is_control, " ");
-    let rows = layer.rows.iter().map(|row| names.map(|name| cell(row, name)));
-    table(names.map(|name| name.replace('_', " ")).each_ref().map(String::as_str), words..COLUMNS, rows)
+    let rows = layer.rows.iter().map(|row| names.iter().map(|&name| cell(row, name)).collect());
+    grid(names.iter().map(|name| name.replace('_', " ")).collect(), words..names.len(), rows)
 }
 
 pub fn table<const COLUMNS: usize>(
@@ -174,11 +177,19 @@ pub fn table<const COLUMNS: usize>(
     numeric: std::ops::Range<usize>,
     rows: impl Iterator<Item = [String; COLUMNS]>,
 ) -> Result<()> {
-    let rows: Vec<_> = std::iter::once(heading.map(str::to_owned)).chain(rows).collect();
-    let widths: [usize; COLUMNS] =
-        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    grid(heading.map(str::to_owned).into(), numeric, rows.map(Vec::from))
+}
+
+fn grid(
+    heading: Vec<String>,
+    numeric: std::ops::Range<usize>,
+    rows: impl Iterator<Item = Vec<String>>,
+) -> Result<()> {
+    let rows: Vec<_> = std::iter::once(heading).chain(rows).collect();
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+    let widths = Vec::from_iter((0..rows[0].len()).map(width));
     for row in &rows {
-        let cells = row.iter().zip(widths).enumerate().map(|(column, (cell, width))| {
+        let cells = row.iter().zip(&widths).enumerate().map(|(column, (cell, &width))| {
             if numeric.contains(&column) { format!("{cell:>width$}") } else { format!("{cell:width$}") }
         });
         line(cells.collect::<Vec<_>>().join("  ").trim_end())?;

@@ -113,6 +113,13 @@ impl Point {
         Layer { name: "curve", shape: None, columns: COLUMNS, rows: points.iter().map(row).collect() }
     }
 
+    /// What a terminal has room for.
+    pub fn summary(points: &[Self]) -> Vec<&'static str> {
+        let (price, before) = COLUMNS[..=7].split_last().expect("it has a price");
+        let margin = points.iter().any(|point| point.margin.is_some()).then_some("margin");
+        before.iter().copied().chain(margin).chain([*price]).collect()
+    }
+
     /// As SVG. A plan is hollow unless it is proved, and those for targets are numbered.
     pub fn plot(points: &[Self]) -> std::io::Result<String> {
         let mut numbers = 1..;

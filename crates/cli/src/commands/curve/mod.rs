@@ -247,22 +247,7 @@ impl Args {
             show_bill(&plan.bill, self.plan_files.shows_case())?;
             show::line("")?;
         }
-        if points.iter().any(|point| point.margin.is_some()) {
-            let columns = &[
-                "target",
-                "status",
-                "premises",
-                "coverage",
-                "spend",
-                "per_premise",
-                "revenue",
-                "margin",
-                "price",
-            ];
-            show::layer::<9>(&write::Layer { columns, ..Point::table(points) }, 2)?;
-        } else {
-            show::layer::<8>(&Point::table(points), 2)?;
-        }
+        show::columns(&Point::table(points), &Point::summary(points), 2)?;
         Ok(outcomes.iter().try_for_each(|outcome| show::line(&outcome.words))?)
     }
 }

@@ -78,45 +78,14 @@ pub struct Form {
     pub keys: &'static [&'static [Column]],
 }
 
+const fn of_places(id: Column) -> [Column; 13] {
+    [id, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, PROTECT, SOURCE, OPENING_COST]
+}
+
 impl Form {
-    pub const SITES: Self = Self {
-        name: "sites",
-        columns: &[
-            ID,
-            NAME,
-            LATITUDE,
-            LONGITUDE,
-            X,
-            Y,
-            SERVE,
-            REVENUE,
-            PREMISES,
-            REQUIRED,
-            PROTECT,
-            SOURCE,
-            OPENING_COST,
-        ],
-        keys: &[&[LATITUDE, LONGITUDE], &[X, Y], &[SHAPE]],
-    };
-    pub const TOWNS: Self = Self {
-        name: "towns",
-        columns: &[
-            TOWN_ID,
-            NAME,
-            LATITUDE,
-            LONGITUDE,
-            X,
-            Y,
-            SERVE,
-            REVENUE,
-            PREMISES,
-            REQUIRED,
-            PROTECT,
-            SOURCE,
-            OPENING_COST,
-        ],
-        ..Self::SITES
-    };
+    pub const SITES: Self =
+        Self { name: "sites", columns: &of_places(ID), keys: &[&[LATITUDE, LONGITUDE], &[X, Y], &[SHAPE]] };
+    pub const TOWNS: Self = Self { name: "towns", columns: &of_places(TOWN_ID), ..Self::SITES };
     pub const ROUTES: Self = Self {
         name: "routes",
         columns: &[FROM, TO, COST, SOURCE, TARGET, REVERSE_COST],
