@@ -21,3 +21,6 @@ It joins a job that is still a fifth poorer, and leaves one that would be under 
 
 **Wrong guesses.** That a leaf could take its last part from the relay's total, and divide the rest. Any part is a fixed point of that. Every machine ends up dividing by one number for each job, its *pull*, so the relay sends those.
 That a lender's threads could be made up for by a factor on the borrower's share. Its own tasks were already charged by the thread, which gave the 1.32.
+
+**Within one peer.** A presolve's threads and a task's claim against the searches were two sums of weights. They are now one, `Pool::dues`, so a task's due also counts the presolves that its peer holds.
+The division does not replace that sum, nor the fair queue. It is worked out once a beat, and an easy job or a new presolve cannot wait for that. This was judged by reading, and not tried.

@@ -328,13 +328,8 @@ impl Pool {
 
     /// The whole threads that the job's weight is due here, if searches have them.
     fn due_beside_searches(&self, job: &Job, jobs: &Jobs, out: &Outbox) -> usize {
-        let searches = jobs.running().filter(|other| other.search().is_some() && self.holds(other.id));
-        let others: f64 = searches.map(Job::weight).sum();
-        if others > 0.0 {
-            (out.threads() as f64 * job.weight() / (job.weight() + others)) as usize
-        } else {
-            0
-        }
+        let has_search = jobs.running().any(|other| other.search().is_some() && self.holds(other.id));
+        if has_search { self.dues(jobs)(job, out) as usize } else { 0 }
     }
 
     /// Returns whether a task can start, having stopped another worker if need be. Beyond its due it comes after the queue.

@@ -10,8 +10,20 @@ use crate::base::tuning::{HELPERS_PER_OWN_THREAD, PRESOLVE_THREADS_PER_FIT};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, Order};
+use std::collections::BTreeMap;
 
 impl Pool {
+    /// The threads of this peer that a job's weight is due, beside the jobs that are held here. A presolve and its tasks both go by it.
+    pub(super) fn dues(&self, jobs: &Jobs) -> impl Fn(&Job, &Outbox) -> f64 + use<> {
+        let held = jobs.running().filter(|job| job.is_ready() && self.holds(job.id));
+        let held = BTreeMap::from_iter(held.map(|job| (job.id, job.weight())));
+        let all: f64 = held.values().sum();
+        move |job, out| {
+            let all = if held.contains_key(&job.id) { all } else { all + job.weight() };
+            out.threads() as f64 * job.weight() / all
+        }
+    }
+
     /// The presolves divide by weight the threads that no search has, and each has at least what its weight is due.
     pub(super) fn means(
         &self,
@@ -20,15 +32,14 @@ impl Pool {
         out: &Outbox,
     ) -> impl Fn(&Job, &Outbox) -> Means + use<> {
         let held = || jobs.running().filter(|job| job.is_ready() && self.holds(job.id));
-        let all: f64 = held().map(Job::weight).sum();
+        let due = self.dues(jobs);
         let unplanned: f64 = held().filter(|job| job.search().is_none()).map(Job::weight).sum();
         let searches = held().filter(|job| job.search().is_some());
         let taken: usize = searches.map(|job| self.workers_on(job.id) + self.queue.len_of(job.id)).sum();
         let helpers = threads_elsewhere(overlay, out) / jobs.running().count().max(1);
         move |job, out| {
-            let due = out.threads() as f64 * job.weight() / all;
             let left = out.threads().saturating_sub(taken) as f64 * job.weight() / unplanned;
-            within_memory(job, due.max(left.round()) as usize, helpers, out)
+            within_memory(job, due(job, out).max(left.round()) as usize, helpers, out)
         }
     }
 
