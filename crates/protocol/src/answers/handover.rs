@@ -7,7 +7,7 @@
 //!
 //! Any number of peers may do this at once, for the same epoch or for rivals, and any may give up at any moment.
 
-use super::seal::Disks;
+use super::disks::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::{Bucket, JobSet};

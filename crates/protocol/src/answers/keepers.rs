@@ -3,10 +3,10 @@
 use super::arrears::Arrears;
 use super::asking::Pace;
 use super::digests::Digests;
+use super::disks::Disks;
 use super::identity::Identities;
 use super::margin::margin;
 use super::record::KeepersRecord;
-use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Body, Call, Change, Echo, Past};

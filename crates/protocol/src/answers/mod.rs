@@ -10,7 +10,7 @@
 //! jobs, and every change, whether a client asks for it or another peer passes it on (`orders`). Polls and canvasses are
 //! put, repeated and heard in one way (`asking`).
 //!
-//! Safety rests on `base::epoch`, `base::epochs`, `poll`, `handover`, `seal` and `floors` alone. They read no clock, and `model` checks them.
+//! Safety rests on `base::epoch`, `base::epochs`, `poll`, `handover`, `disks`, `seal`, `outsiders` and `floors` alone. No timeout decides anything there, and `model` checks them.
 
 mod arrears;
 mod asking;
@@ -18,6 +18,7 @@ mod attendance;
 mod canvass;
 mod canvasses;
 mod digests;
+mod disks;
 mod floors;
 mod founders;
 mod handover;
@@ -48,10 +49,10 @@ mod voter;
 mod word;
 
 pub use canvasses::Share;
+pub use disks::DiskPast;
 pub use listing::{Listed, Listing, Pending};
 pub use record::KeepersRecord;
 pub use register::Waiter;
-pub use seal::DiskPast;
 pub use steadiness::NoTicket;
 pub use stocktaking::Stocktaking;
 
@@ -65,6 +66,7 @@ use crate::{
     Bytes, Founding, JobId, KeepersView, Key, Obstacle, PeerId, Process, Reply, RequestId, Ticket, Time,
 };
 use canvasses::Canvasses;
+use disks::Disks;
 use founders::{Founders, Hindrance};
 use keepers::Keepers;
 use line_ends::LineEnds;
@@ -72,7 +74,6 @@ use orders::Orders;
 use outsiders::Outsiders;
 use pages::Pages;
 use register::Register;
-use seal::Disks;
 use std::collections::{BTreeMap, BTreeSet};
 use tombstones::Tombstones;
 use upkeep::Upkeep;
@@ -134,7 +135,7 @@ impl Answers {
             }
             Change::TheseKeep(asked, epochs, disk) => {
                 self.keepers.learn(&epochs, out);
-                self.outsiders.on_answer(asked, disk);
+                self.outsiders.heard.on_answer(asked, disk);
             }
             Change::Ping(ping) => {
                 overlay.on_ping(out);
@@ -278,10 +279,9 @@ impl Answers {
         self.keepers.arrears.has_caught_up = has_caught_up;
         let may_seal = self.upkeep.has_duty(overlay) || self.upkeep.operators.are_waiting();
         let Keepers { disks, epochs, identities, .. } = &mut self.keepers;
-        disks.silent_outsider = disks
-            .doubt_any_of(epochs)
-            .then(|| self.outsiders.ask(identities.all(out), may_seal, overlay, out))
-            .flatten();
+        let is_needed = self.outsiders.heard.hold_against(disks.doubted_among(epochs));
+        disks.silent_outsider =
+            is_needed.then(|| self.outsiders.ask(identities.all(out), may_seal, overlay, out)).flatten();
         let has_word = self.upkeep.operators.are_waiting() && !self.has_keepers();
         if has_word && self.keepers.foundings_with(jobs).is_empty() {
             self.found_for_operators(overlay, out);

@@ -16,22 +16,50 @@ use std::net::SocketAddr;
 pub struct Outsiders {
     /// The roster forgets the silent, and no timeout stands in for their word (rule 9).
     members: BTreeMap<SocketAddr, Identity>,
-    asked: BTreeSet<SocketAddr>,
-    heard: BTreeSet<SocketAddr>,
-    /// Every identity that the disks of those have had. Nobody answers at an address that one has moved from.
-    disks: BTreeSet<Identity>,
+    pub heard: Heard,
     next_question: Time,
 }
 
-impl Outsiders {
+/// The answers that count.
+#[derive(Default)]
+#[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
+pub struct Heard {
+    /// The copies that were known when the questions were put.
+    copies: BTreeSet<Identity>,
+    asked: BTreeSet<SocketAddr>,
+    addresses: BTreeSet<SocketAddr>,
+    /// Every identity that the disks of those have had. Nobody answers at an address that one has moved from.
+    disks: BTreeSet<Identity>,
+}
+
+impl Heard {
+    /// An answer says nothing of a disk that was restored after it. Returns whether there are any copies.
+    pub fn hold_against(&mut self, copies: BTreeSet<Identity>) -> bool {
+        let are_any = !copies.is_empty();
+        if !copies.is_subset(&self.copies) {
+            *self = Self { copies, ..Self::default() };
+        }
+        are_any
+    }
+
+    pub fn ask(&mut self, address: SocketAddr) {
+        self.asked.insert(address);
+    }
+
     /// The answer repeats the address that was asked, which need not be the one that its peer goes by.
     pub fn on_answer(&mut self, address: SocketAddr, disk: Vec<Identity>) {
         if self.asked.remove(&address) {
-            self.heard.insert(address);
+            self.addresses.insert(address);
             self.disks.extend(disk);
         }
     }
 
+    pub fn contains(&self, address: &SocketAddr) -> bool {
+        self.addresses.contains(address)
+    }
+}
+
+impl Outsiders {
     /// Returns one that has yet to answer. Only a peer that `may_seal` sends to the whole roster.
     pub fn ask(
         &mut self,
@@ -40,8 +68,8 @@ impl Outsiders {
         overlay: &Overlay,
         out: &mut Outbox,
     ) -> Option<String> {
-        self.heard.insert(out.me().address);
-        self.disks.extend(own_disk);
+        self.heard.addresses.insert(out.me().address);
+        self.heard.disks.extend(own_disk);
         let known = overlay.roster.all().take_while(|_| may_seal);
         let known = known.filter(|member| {
             let is_removed = out.config().removed.contains(&member.process().identity)
@@ -51,8 +79,9 @@ impl Outsiders {
         if self.members.len() < MOST_MEMBERS {
             self.members.extend(known.map(|member| (member.peer.address, member.process().identity)));
         }
-        self.members
-            .retain(|address, identity| !self.heard.contains(address) && !self.disks.contains(identity));
+        self.members.retain(|address, identity| {
+            !self.heard.contains(address) && !self.heard.disks.contains(identity)
+        });
         let is_silent = |addresses: &[SocketAddr]| {
             addresses.is_empty() || addresses.iter().any(|address| !self.heard.contains(address))
         };
@@ -66,7 +95,7 @@ impl Outsiders {
             let seeds = seeds().flat_map(|(_, addresses)| addresses).filter(|it| !self.heard.contains(it));
             let members = self.members.keys().choose_multiple(&mut out.rng, OUTSIDERS_AT_ONCE);
             for &address in BTreeSet::from_iter(seeds.chain(members)) {
-                self.asked.insert(address);
+                self.heard.ask(address);
                 out.send_to_address(address, &Body::Change(Change::WhoKeeps(address)));
             }
         }

@@ -1,341 +1,155 @@
 //! Whose word will do for an epoch's keepers, once too few of them have run throughout (rules 7 and 9).
 //!
-//! A disk that a snapshot has rolled back looks like one whose peer was merely down, however long one waits for the
-//! others. So a restarted disk is never believed alone, and one that is known to be a copy is not believed at all
-//! while a keeper or an [outsider](super::outsiders) that might know better is unheard. Only a keeper's
-//! [heir](crate::Config::ancestors), whose machine has stayed up, can tell that its disk is no snapshot.
+//! This is one pure table. `docs/internals/disks.md` has the model of faults that it rests on, and `model` checks it.
 
+use crate::Process;
 use crate::base::epoch::Epoch;
-use crate::base::epochs::Epochs;
-use crate::base::message::{Former, Past, Pong};
-use crate::base::verdict::Mark;
-use crate::truth::Jobs;
-use crate::{JobId, PeerId, Process, Site};
+use Condition::*;
+use Evidence::*;
 use search::flaws::{Flaw, is_planted};
-use std::collections::{BTreeMap, BTreeSet};
-
-#[derive(Default)]
-pub struct Disks {
-    /// Of the peers that have told of one. Any other speaks only for the identity that it has.
-    pasts: BTreeMap<Process, Past>,
-    /// An operator has said that these sites are gone for good.
-    retired: Vec<Site>,
-    pub silent_outsider: Option<String>,
-}
-
-/// A running peer and its disk's past, for an onlooker that asks whether some peers would make a quorum.
-pub struct DiskPast(pub(super) Process, pub(super) Past);
 
 /// The best that there is of what one keeper held.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Evidence {
-    None,
+pub enum Evidence {
+    Unheard,
     /// Its disk is lost, or the record in question.
     Gone,
+    /// Any of its records may be old.
     Doubted,
+    /// It shows no harm, and nor would a snapshot.
     Restarted,
+    /// Its machine has stayed up, and knows that the disk is no snapshot.
     Inherited,
     Steady,
 }
 
-impl Disks {
-    pub fn new(retired: &[Site]) -> Self {
-        Self { retired: retired.to_vec(), ..Self::default() }
-    }
+/// What is known of one keeper's disk.
+pub struct Seat {
+    pub disk: Evidence,
+    /// Of the job in question, or else the same.
+    pub record: Evidence,
+    /// It answers at the keeper's address.
+    pub is_in_place: bool,
+    /// It has found itself to be a copy, and not only damaged.
+    pub is_copy: bool,
+    /// An operator has said that its site is gone for good.
+    pub is_retired: bool,
+}
 
-    pub fn on_pong(&mut self, from: PeerId, pong: &Pong) {
-        let process = Process { peer: from, identity: pong.identity, incarnation: pong.incarnation };
-        self.hear(process, &pong.past);
-    }
-
-    /// Where the disks of these keepers are that have another identity now.
-    pub fn renamed<'a>(&'a self, keepers: &'a [Process]) -> impl Iterator<Item = PeerId> {
-        let renamed = self.pasts.keys().filter(|one| self.formers(one).next().is_some());
-        renamed.filter(|one| keepers.iter().any(|keeper| self.has_disk_of(one, keeper))).map(|one| one.peer)
-    }
-
-    pub fn hear(&mut self, process: Process, past: &Past) {
-        self.pasts.retain(|known, _| known.peer != process.peer);
-        if *past != Past::default() {
-            self.pasts.insert(process, past.clone());
-        }
-    }
-
-    pub fn doubt_any_of(&self, epochs: &Epochs) -> bool {
-        let mut doubted =
-            self.pasts.values().flat_map(|past| &past.formers).filter(|former| former.is_doubted);
-        doubted.any(|former| epochs.all().flat_map(Epoch::keepers).any(|one| one.identity == former.identity))
-    }
-
-    /// Whether this peer has that keeper's disk, in whatever state.
-    pub fn has_disk_of(&self, one: &Process, keeper: &Process) -> bool {
-        one.identity == keeper.identity || self.formers(one).any(|former| former.identity == keeper.identity)
-    }
-
-    /// `Some` if these peers hold all that the epoch acknowledged, and no other peers could say the same. A damaged
-    /// record counts against its own job alone, and only if it may have said more than is `held` elsewhere.
-    ///
-    /// It names the jobs that too many disks have lost. There are none while a keeper is unheard who may hold them.
-    pub fn seal(
-        &self,
-        epoch: &Epoch,
-        present: &[Process],
-        held: impl Fn(JobId) -> Option<Mark>,
-    ) -> Option<BTreeSet<JobId>> {
-        let lost = present.iter().flat_map(|one| self.formers(one)).flat_map(|former| &former.lost);
-        let is_covered = |job| match held(job) {
-            Some(mark) if mark.is_forgotten() => true,
-            Some(mark) if mark.is_unbeatable() => self.would_know_of_deletion(epoch, present, job),
-            _ => false,
-        };
-        let mut lost: BTreeSet<JobId> = lost.copied().filter(|&job| !is_covered(job)).collect();
-        lost.retain(|&job| {
-            !self.are_believed(epoch, present, Some(job)) && !self.are_all(epoch, present, Some(job))
-        });
-        let are_all = self.are_all(epoch, present, None) && !self.may_be_outgrown(epoch, present);
-        let holds = (self.outvote_any_disk(epoch, present) || are_all)
-            && (lost.is_empty() || self.leave_none_unheard(epoch, present));
-        if is_planted(Flaw::SealsWithoutQuorum) { Some(BTreeSet::new()) } else { holds.then_some(lost) }
-    }
-
-    /// The same for each epoch of a chain, by the verdicts that this peer has.
-    pub fn can_take_over(&self, chain: &[&Epoch], present: &[Process], jobs: &Jobs) -> bool {
-        !chain.is_empty()
-            && chain.iter().all(|epoch| self.seal(epoch, present, |job| jobs.mark(job)).is_some())
-    }
-
-    /// Whether the epoch cannot have acknowledged a verdict of the job that these peers lack.
-    pub fn rule_out(&self, epoch: &Epoch, lackers: &[Process], job: JobId) -> bool {
-        self.are_believed(epoch, lackers, Some(job))
-    }
-
-    /// Whether a seal would now rest on restarted disks, while some keeper that might know better is unheard.
-    pub fn would_pass_over(&self, epoch: &Epoch, present: &[Process]) -> bool {
-        !epoch.is_quorum(|keeper| present.contains(keeper)) && !self.leave_none_unheard(epoch, present)
-    }
-
-    pub fn leave_none_unheard(&self, epoch: &Epoch, present: &[Process]) -> bool {
-        epoch.keepers().iter().all(|keeper| self.evidence(keeper, epoch, present, None) > Evidence::None)
-    }
-
-    /// Only that beats a proof. If every keeper is heard, it is on their disks or on none.
-    fn would_know_of_deletion(&self, epoch: &Epoch, present: &[Process], job: JobId) -> bool {
-        self.leave_none_unheard(epoch, present)
-            || self.sound_ones_meet_every_quorum(epoch, present, Some(job))
-    }
-
-    fn sound_ones_meet_every_quorum(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
-        epoch.meets_every_quorum(|keeper| self.evidence(keeper, epoch, present, job) >= Evidence::Restarted)
-    }
-
-    /// Whether a later epoch may have taken over, unknown to all but an outsider, from keepers that are now copies.
-    fn may_be_outgrown(&self, epoch: &Epoch, present: &[Process]) -> bool {
-        let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, None);
-        self.silent_outsider.is_some()
-            && epoch.keepers().iter().any(|keeper| evidence(keeper) == Evidence::Doubted)
-            && !self.sound_ones_meet_every_quorum(epoch, present, None)
-    }
-
-    fn outvote_any_disk(&self, epoch: &Epoch, present: &[Process]) -> bool {
-        // Those that are believed know of every verdict and of any rival's seal. A copy will do to make up the quorum that bars one.
-        let is_there = |keeper: &Process| self.evidence(keeper, epoch, present, None) >= Evidence::Doubted;
-        self.are_believed(epoch, present, None) && epoch.is_quorum(is_there)
-    }
-
-    /// Whether each quorum has two keepers here whose disks show no sign of harm, or one that cannot be a snapshot.
-    fn are_believed(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
-        let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, job);
-        // An heir's disk may have joined a rival's seal on another machine, and been put back. A whole quorum knows of that.
-        let are_quorum = epoch.is_quorum(|keeper| evidence(keeper) >= Evidence::Restarted);
-        outvote_a_snapshot(epoch, evidence, if are_quorum { Evidence::Inherited } else { Evidence::Steady })
-    }
-
-    /// No keeper is left that could know better, and no quorum is gone. Exactly half may be, as when one site of two
-    /// is wiped. The other half must then be where it was, or each might take the other for gone.
-    fn are_all(&self, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> bool {
-        let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, job);
-        let is_held = |keeper: &Process| evidence(keeper) > Evidence::Gone;
-        let is_in_place = |keeper: &Process| {
-            present.iter().any(|one| one.peer == keeper.peer && self.has_disk_of(one, keeper))
-        };
-        let is_copied = |keeper: &Process| {
-            let mut formers = present.iter().flat_map(|one| self.formers(one));
-            formers.any(|former| former.identity == keeper.identity && !former.is_original)
-        };
-        // A copy's original may only be cut off, at its own address or at another. If all disks are copies, they are believed.
-        let may_be_a_clone = |keeper: &Process| {
-            evidence(keeper) == Evidence::Doubted && (is_copied(keeper) || !is_in_place(keeper))
-        };
-        let passes_over_an_original = epoch.keepers().iter().any(may_be_a_clone)
-            && epoch.keepers().iter().any(|keeper| is_held(keeper) && !may_be_a_clone(keeper))
-            && !self.sound_ones_meet_every_quorum(epoch, present, job);
-        self.leave_none_unheard(epoch, present)
-            && !passes_over_an_original
-            && !self.may_pass_over_a_move(epoch, present)
-            && (epoch.is_quorum(is_held)
-                || epoch.meets_every_quorum(|keeper| is_held(keeper) && is_in_place(keeper)))
-    }
-
+#[derive(Clone, Copy)]
+enum Condition {
+    /// So much is known of a quorum.
+    Quorum(Evidence),
+    /// The sound disks meet every quorum without any one of them that is less than this, and so may be a snapshot.
+    OutvoteASnapshot(Evidence),
+    NoneUnheard,
+    /// Exactly half may be, as when one site of two is wiped. The other half must then be where it was, or each might take
+    /// the other for gone.
+    NoQuorumGone,
+    /// A copy's original may only be cut off, at its own address or at another. If all disks are copies, they are believed.
+    NoOriginalPassedOver,
     /// An empty disk may only have the address of a keeper that has moved, and is the last holder beside an old disk.
-    fn may_pass_over_a_move(&self, epoch: &Epoch, present: &[Process]) -> bool {
-        let evidence = |keeper: &Process| self.evidence(keeper, epoch, present, None);
-        let is_replaced =
-            |one: &Process| evidence(one) == Evidence::Gone && !self.retired.contains(&one.peer.site);
-        epoch.keepers().iter().any(is_replaced) && !outvote_a_snapshot(epoch, evidence, Evidence::Inherited)
-    }
-
-    fn evidence(&self, keeper: &Process, epoch: &Epoch, present: &[Process], job: Option<JobId>) -> Evidence {
-        // Keepers may swap addresses, so one that has another's says nothing of that one's disk.
-        let is_stranger = |one| !epoch.keepers().iter().any(|keeper| self.has_disk_of(one, keeper));
-        let sound = |one| match self.pasts.get(one) {
-            Some(past) if past.ancestors.contains(&keeper.incarnation) => Evidence::Inherited,
-            _ => Evidence::Restarted,
-        };
-        let evidence = |one| match self.formers(one).find(|former| former.identity == keeper.identity) {
-            _ if one == keeper => Evidence::Steady,
-            _ if one.identity == keeper.identity => sound(one),
-            Some(former) if job.is_some_and(|job| former.lost.contains(&job)) => Evidence::Gone,
-            Some(former) if former.is_doubted => Evidence::Doubted,
-            Some(_) => sound(one),
-            None if one.peer == keeper.peer && is_stranger(one) => Evidence::Gone,
-            None => Evidence::None,
-        };
-        let unheard = if self.retired.contains(&keeper.peer.site) { Evidence::Gone } else { Evidence::None };
-        present.iter().map(evidence).fold(unheard, Evidence::max)
-    }
-
-    fn formers(&self, one: &Process) -> impl Iterator<Item = &Former> {
-        self.pasts.get(one).into_iter().flat_map(|past| &past.formers)
-    }
+    NoMovePassedOver,
+    /// A later epoch may have taken over from keepers that are now copies, unknown to all but an [outsider](super::outsiders).
+    NotOutgrown,
 }
 
-/// Whether the sound disks meet every quorum without any one of them that is less than `sure`.
-fn outvote_a_snapshot(epoch: &Epoch, evidence: impl Fn(&Process) -> Evidence, sure: Evidence) -> bool {
-    let least = if is_planted(Flaw::TrustsCopies) { Evidence::Doubted } else { Evidence::Restarted };
-    let sound = Vec::from_iter(epoch.keepers().iter().copied().filter(|one| evidence(one) >= least));
-    let restarted = sound.iter().filter(|one| evidence(one) < sure && !is_planted(Flaw::TrustsOneDisk));
-    let suffice_without =
-        |old| epoch.meets_every_quorum(|keeper| Some(keeper) != old && sound.contains(keeper));
-    restarted.map(Some).chain([None]).all(suffice_without)
+struct Way {
+    /// Those who are present hold all that the epoch acknowledged.
+    knows_all: &'static [Condition],
+    /// No other peers could say the same.
+    has_no_rival: &'static [Condition],
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Digest, Identity};
+/// Any one row will do.
+#[rustfmt::skip]
+const WAYS: [Way; 3] = [
+    // An heir's disk may have joined a rival's seal on another machine, and been put back. A whole quorum knows of that.
+    Way { knows_all: &[Quorum(Restarted), OutvoteASnapshot(Inherited)], has_no_rival: &[] },
+    // A copy will do to make up the quorum that bars a rival.
+    Way { knows_all: &[OutvoteASnapshot(Steady)], has_no_rival: &[Quorum(Doubted)] },
+    // No keeper is left that could know better.
+    Way { knows_all: &[NoneUnheard, NoQuorumGone, NoOriginalPassedOver, NoMovePassedOver], has_no_rival: &[NotOutgrown] },
+];
 
-    const JOBS: [JobId; 2] = [Digest([0; 16]), Digest([1; 16])];
+/// The rows that need not hear everyone.
+const OUTVOTING: &[Way] = WAYS.split_at(2).0;
 
-    /// A letter for each keeper: steady, an heir, restarted, copied, copied and moved, wiped, absent, with a damaged
-    /// record of the keepers, or the number of a job that it has lost.
-    fn seal(sites: [&str; 3], is_final: bool) -> Option<BTreeSet<JobId>> {
-        let epoch = Epoch::first(Epoch::keepers_for_test(sites.map(|site| site.len() as u16)));
-        let (mut disks, mut present) = (Disks::default(), Vec::new());
-        for (keeper, state) in epoch.keepers().iter().zip(sites.concat().chars()) {
-            let restarted = Process { incarnation: !keeper.incarnation, ..*keeper };
-            let mut renamed = Process { identity: Identity(!keeper.identity.0), ..restarted };
-            renamed.peer.address.set_port(keeper.peer.address.port() + 100 * u16::from(state == 'm'));
-            let lost = state.to_digit(10).map(|job| JOBS[job as usize]).into_iter().collect();
-            let (is_doubted, is_original) = (matches!(state, 'c' | 'm' | 'd'), !matches!(state, 'c' | 'm'));
-            if is_doubted || state.is_numeric() {
-                let formers = vec![Former { identity: keeper.identity, is_doubted, lost, is_original }];
-                disks.hear(renamed, &Past { formers, ..Past::default() });
-            } else if state == 'h' {
-                disks.hear(restarted, &Past { ancestors: vec![keeper.incarnation], ..Past::default() });
+pub struct Roll<'a> {
+    pub epoch: &'a Epoch,
+    /// In the order of its keepers.
+    pub seats: Vec<Seat>,
+    pub has_silent_outsider: bool,
+}
+
+impl Roll<'_> {
+    pub fn may_seal(&self) -> bool {
+        WAYS.iter().any(|way| self.meets(way.knows_all) && self.meets(way.has_no_rival))
+    }
+
+    pub fn knows_all(&self) -> bool {
+        WAYS.iter().any(|way| self.meets(way.knows_all))
+    }
+
+    /// Whatever the others may hold.
+    pub fn outvotes_any_disk(&self) -> bool {
+        OUTVOTING.iter().any(|way| self.meets(way.knows_all))
+    }
+
+    pub fn leaves_none_unheard(&self) -> bool {
+        self.meets(&[NoneUnheard])
+    }
+
+    pub fn has_sound_disk_of_every_quorum(&self) -> bool {
+        self.epoch.meets_every_quorum(|keeper| self.seat(keeper).record >= Restarted)
+    }
+
+    fn meets(&self, conditions: &[Condition]) -> bool {
+        conditions.iter().all(|&condition| self.holds(condition))
+    }
+
+    fn holds(&self, condition: Condition) -> bool {
+        let any = |test: &dyn Fn(&Seat) -> bool| self.seats.iter().any(test);
+        let is_held = |seat: &Seat| seat.record > Gone;
+        match condition {
+            Quorum(least) => self.epoch.is_quorum(|keeper| self.seat(keeper).record >= least),
+            OutvoteASnapshot(sure) => self.outvotes_a_snapshot(|seat| seat.record, sure),
+            NoneUnheard => !any(&|seat| seat.disk == Unheard),
+            NoQuorumGone => {
+                let is_where_it_was = |seat: &Seat| is_held(seat) && seat.is_in_place;
+                self.holds(Quorum(Doubted))
+                    || self.epoch.meets_every_quorum(|keeper| is_where_it_was(self.seat(keeper)))
             }
-            present.extend(match state {
-                '-' => None,
-                's' => Some(*keeper),
-                'h' | 'r' => Some(restarted),
-                _ => Some(renamed),
-            });
-        }
-        disks.seal(&epoch, &present, |_| is_final.then(Mark::of_forgotten_job))
-    }
-
-    /// For every job.
-    fn can_seal(sites: [&str; 3], is_final: bool) -> bool {
-        seal(sites, is_final).is_some_and(|lost| lost.is_empty())
-    }
-
-    #[test]
-    fn a_copy_at_another_address_does_not_stand_for_an_original_that_may_be_the_last_holder() {
-        assert!(!can_seal(["m", "w", "s"], false) && !can_seal(["mmm", "mmm", "sss"], false));
-        for sites in [["m", "m", "m"], ["m", "c", "c"], ["m", "r", "r"], ["m", "s", ""]] {
-            assert!(can_seal(sites, false), "{sites:?}");
-        }
-    }
-
-    #[test]
-    fn nor_does_a_copy_in_its_place_since_the_original_may_have_moved() {
-        for sites in [["c", "c", "s"], ["c", "c", "d"], ["c", "0", "r"], ["ccc", "ccc", "rrr"]] {
-            assert!(!can_seal(sites, false), "{sites:?}");
-        }
-        for sites in [["c", "r", "r"], ["c", "r", ""], ["d", "d", "r"], ["d", "d", "d"]] {
-            assert!(can_seal(sites, false), "{sites:?}");
-        }
-    }
-
-    #[test]
-    fn a_restarted_disk_is_not_believed_alone_nor_a_copy_while_a_keeper_is_unheard() {
-        for sites in [["s", "s", "-"], ["r", "r", "r"], ["c", "c", "c"]] {
-            assert!(can_seal(sites, false), "{sites:?}");
-        }
-        for sites in [["rrr", "rrr", "---"], ["rr", "rr", "--"], ["sss", "ss-", "ccc"], ["rrr", "rrr", "cw-"]]
-        {
-            assert!(can_seal(sites, false), "{sites:?}");
-        }
-        for sites in [["r", "s", "-"], ["w", "w", "s"], ["sss", "ccc", "---"], ["sss", "sr-", "---"]] {
-            assert!(!can_seal(sites, false), "{sites:?}");
-        }
-    }
-
-    #[test]
-    fn an_heir_is_believed_alone_in_a_quorum_of_sound_disks() {
-        for sites in [["h", "s", "-"], ["h", "h", "-"], ["sss", "hh-", "---"], ["hhh", "hrr", "---"]] {
-            assert!(can_seal(sites, false), "{sites:?}");
-        }
-        for sites in [["h", "r", "-"], ["h", "c", "-"], ["h", "-", "-"], ["ss", "h-", "cc"]] {
-            assert!(!can_seal(sites, false), "{sites:?}");
-        }
-    }
-
-    #[test]
-    fn an_empty_disk_stands_for_a_keeper_only_where_no_old_disk_could_decide() {
-        for sites in [["s", "w", ""], ["h", "w", ""], ["h", "h", "w"], ["rr", "rr", "ww"]] {
-            assert!(can_seal(sites, false), "{sites:?}");
-        }
-        for sites in [["r", "w", ""], ["r", "s", "w"], ["c", "s", "w"], ["m", "c", "w"]] {
-            assert!(!can_seal(sites, false), "{sites:?}");
-        }
-    }
-
-    #[test]
-    fn a_blackout_may_cost_a_site_if_each_of_the_others_has_two_keepers() {
-        for shape in 0..125 {
-            let [a, b, c] = [1, 5, 25].map(|digit| 1 + shape / digit % 5);
-            for lost in ["w", "-"] {
-                let sites = [lost.repeat(a), "r".repeat(b), "r".repeat(c)];
-                assert_eq!(
-                    can_seal(sites.each_ref().map(String::as_str), false),
-                    b > 1 && c > 1,
-                    "{sites:?}"
-                );
+            NoOriginalPassedOver => {
+                let may_be_clone =
+                    |seat: &Seat| seat.record == Doubted && (seat.is_copy || !seat.is_in_place);
+                let is_mixed = any(&may_be_clone) && any(&|seat| is_held(seat) && !may_be_clone(seat));
+                !is_mixed || self.has_sound_disk_of_every_quorum()
+            }
+            NoMovePassedOver => {
+                let is_replaced = any(&|seat| seat.disk == Gone && !seat.is_retired);
+                !is_replaced || self.outvotes_a_snapshot(|seat| seat.disk, Inherited)
+            }
+            NotOutgrown => {
+                let may_be = self.has_silent_outsider && any(&|seat| seat.disk == Doubted);
+                !may_be || self.has_sound_disk_of_every_quorum()
             }
         }
     }
 
-    #[test]
-    fn copies_make_up_the_quorum_of_a_half_that_has_run_throughout() {
-        assert!(can_seal(["ss", "s-", "cc"], false) && can_seal(["ss", "s-", "c-"], false));
-        assert!(!can_seal(["ss", "s-", "--"], false) && !can_seal(["ss", "r-", "cc"], false));
+    fn outvotes_a_snapshot(&self, evidence: fn(&Seat) -> Evidence, sure: Evidence) -> bool {
+        let least = if is_planted(Flaw::TrustsCopies) { Doubted } else { Restarted };
+        let is_sound = |keeper: &Process| evidence(self.seat(keeper)) >= least;
+        let may_be_old = |keeper: &&Process| {
+            is_sound(keeper) && evidence(self.seat(keeper)) < sure && !is_planted(Flaw::TrustsOneDisk)
+        };
+        let suffice_without =
+            |old| self.epoch.meets_every_quorum(|keeper| Some(keeper) != old && is_sound(keeper));
+        self.epoch.keepers().iter().filter(may_be_old).map(Some).chain([None]).all(suffice_without)
     }
 
-    #[test]
-    fn a_damaged_record_counts_against_its_own_job_alone() {
-        assert!(can_seal(["0", "1", "r"], false) && can_seal(["0rr", "1rr", "rr-"], false));
-        assert!(!can_seal(["0", "0", "r"], false) && can_seal(["0", "0", "r"], true));
-        assert_eq!(seal(["0", "0", "r"], false), Some([JOBS[0]].into()));
-        assert_eq!(seal(["0", "s", "-"], false), None);
+    fn seat(&self, keeper: &Process) -> &Seat {
+        let place = self.epoch.keepers().iter().position(|one| one == keeper);
+        &self.seats[place.expect("an epoch asks only of its own keepers")]
     }
 }

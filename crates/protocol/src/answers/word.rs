@@ -3,8 +3,8 @@
 //! Every keeper probes all the others, and says in its answers whom it misses and for how long. Whoever proposes a
 //! change goes by what a quorum says. So a bad route drops nobody, and a new gateway need not begin to count again.
 
+use super::disks::Disks;
 use super::keepers::Keepers;
-use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::message::{Age, Pong, Word};

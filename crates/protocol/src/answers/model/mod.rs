@@ -12,11 +12,12 @@ mod keeper;
 mod properties;
 mod uploads;
 
+use super::disks::Disks;
 use super::floors::Floors;
 use super::handover::Handover;
+use super::outsiders::Heard;
 use super::pages::page;
 use super::poll::Poll;
-use super::seal::Disks;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::JobSet;
@@ -43,12 +44,17 @@ struct Fleet {
     damages: Vec<Damage>,
     /// The crashes come between the two reads, and the proposals after them. That leaves room for more machines.
     is_staged: bool,
+    /// If there is one, the crashes and proposals are just these, in this order. The first client then waits for the
+    /// first gateway's handover, and the second for the second's. Gateways hear of each other only as outsiders.
+    script: Vec<Action>,
     /// Whether a keeper may answer before it has stored the value.
     slow_disks: bool,
     /// Whether a handover may hand over the mark in place of the solution.
     lays_floors: bool,
     /// The machines that store the solution without the file.
     small: Vec<usize>,
+    /// Whether each gateway has all the machines and the other gateways in its roster.
+    has_rosters: bool,
     flaw: Option<Flaw>,
     solved: Verdict,
 }
@@ -82,6 +88,9 @@ struct Gateway {
     epochs: Arc<Epochs>,
     has_proposed: bool,
     handover: Option<Arc<Handover>>,
+    /// Whom it asks before it believes copies.
+    roster: Arc<[usize]>,
+    heard: Heard,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -116,6 +125,11 @@ enum Action {
         gateway: usize,
         machine: usize,
         stores: bool,
+    },
+    /// The gateways are numbered after the machines.
+    AskOutsider {
+        gateway: usize,
+        outsider: usize,
     },
     GiveUpOnTheUnacknowledged {
         gateway: usize,
@@ -152,9 +166,11 @@ impl Fleet {
             crashes: 0,
             damages: Vec::new(),
             is_staged: false,
+            script: Vec::new(),
             slow_disks: false,
             lays_floors: false,
             small: Vec::new(),
+            has_rosters: false,
             flaw: None,
             solved: Verdict::of(Synthetic::new(1, 0).first_solution().into()),
         }
@@ -185,12 +201,17 @@ impl Fleet {
             epochs: self.first_epochs(),
             past: Past::default(),
         };
+        let all = if self.has_rosters { self.sites.len() + self.proposals.len() } else { 0 };
+        let gateway = |index| Gateway {
+            epochs: self.first_epochs(),
+            has_proposed: false,
+            handover: None,
+            roster: (0..all).filter(|&other| other != self.sites.len() + index).collect(),
+            heard: Heard::default(),
+        };
         State {
             machines: self.sites.iter().enumerate().map(machine).collect(),
-            gateways: vec![
-                Gateway { epochs: self.first_epochs(), has_proposed: false, handover: None };
-                self.proposals.len()
-            ],
+            gateways: (0..self.proposals.len()).map(gateway).collect(),
             poll: self.new_poll(true),
             shown: Vec::new(),
             crashes: 0,
@@ -231,15 +252,29 @@ impl Fleet {
                 }
             }
         }
-        for (gateway, Gateway { has_proposed, .. }) in state.gateways.iter().enumerate() {
+        for (gateway, Gateway { has_proposed, roster, .. }) in state.gateways.iter().enumerate() {
             let others = (0..state.gateways.len()).filter(|&other| other != gateway).map(Some);
             match has_proposed {
                 true => actions.extend(others.chain([None]).map(|to| Action::Tell { gateway, to })),
                 false if self.is_staged && state.crashes < self.crashes => {}
                 false => actions.push(Action::Propose { gateway }),
             }
+            actions.extend(roster.iter().map(|&outsider| Action::AskOutsider { gateway, outsider }));
             actions.extend(self.slow_disks.then_some(Action::GiveUpOnTheUnacknowledged { gateway }));
             actions.extend(self.lays_floors.then_some(Action::LayFloors { gateway }));
+        }
+        if !self.script.is_empty() {
+            let played =
+                usize::from(state.crashes) + state.gateways.iter().filter(|it| it.has_proposed).count();
+            let client = state.shown.len();
+            let may_ask = state.gateways[client].has_proposed && state.gateways[client].handover.is_none();
+            actions.retain(|action| match *action {
+                Action::Crash { .. } | Action::Propose { .. } => false,
+                Action::Ask { .. } => may_ask,
+                Action::Tell { gateway, to } => may_ask && (gateway, to) == (client, None),
+                _ => true,
+            });
+            actions.extend(self.script.get(played));
         }
     }
 
@@ -263,6 +298,19 @@ impl Fleet {
                 state.store(machine, stores, !self.small.contains(&machine));
                 self.canvass(&mut state.gateways[gateway], &mut state.machines[machine])?;
                 state.gateways[gateway].advance(&state.machines);
+            }
+            Action::AskOutsider { gateway, outsider } => {
+                let told = match state.machines.get(outsider) {
+                    Some(machine) => machine.epochs.clone(),
+                    None => state.gateways[outsider - self.sites.len()].epochs.clone(),
+                };
+                let (gateway, address) = (&mut state.gateways[gateway], process(outsider, 0).peer.address);
+                gateway.disks(&state.machines).silent_outsider?;
+                (!gateway.heard.contains(&address)).then_some(())?;
+                gateway.heard.ask(address);
+                learn(&mut gateway.epochs, &told);
+                gateway.heard.on_answer(address, Vec::new());
+                gateway.advance(&state.machines);
             }
             Action::GiveUpOnTheUnacknowledged { gateway } => {
                 let handover = Arc::make_mut(state.gateways[gateway].handover.as_mut()?);
@@ -391,10 +439,19 @@ impl Gateway {
         self.handover = Some(Handover::new(target, &self.epochs, me, JobSet::default(), 0).into());
     }
 
+    fn disks(&mut self, machines: &[Machine]) -> Disks {
+        let mut disks = disks(machines);
+        if !self.roster.is_empty() && self.heard.hold_against(disks.doubted_among(&self.epochs)) {
+            let mut addresses = self.roster.iter().map(|&outsider| process(outsider, 0).peer.address);
+            disks.silent_outsider = addresses.find(|it| !self.heard.contains(it)).map(|it| it.to_string());
+        }
+        disks
+    }
+
     fn advance(&mut self, machines: &[Machine]) {
         let Some(mut handover) = self.handover.take() else { return };
-        let target = handover.target().clone();
-        if Arc::make_mut(&mut handover).advance(&self.epochs, &disks(machines)).is_some() {
+        let (target, disks) = (handover.target().clone(), self.disks(machines));
+        if Arc::make_mut(&mut handover).advance(&self.epochs, &disks).is_some() {
             learn(&mut self.epochs, &Epochs::with_installed(target));
         } else if handover.fits(&self.epochs) {
             self.handover = Some(handover);

@@ -12,6 +12,7 @@ const ANSWERED_AFTER_BLACKOUT: &str = "all can crash, and a client still be answ
 const OLD_DISK: &str = "a read goes back after old disks";
 const HEIR_BELIEVED: &str = "an heir seals an epoch while a snapshot is unheard";
 
+const RESTORE: Action = Action::Crash { machine: 0, damage: Damage::Restored };
 const INTACT_OR_LOST: [Damage; 2] = [Damage::None, Damage::Wiped];
 
 impl Model for Fleet {
@@ -125,6 +126,12 @@ fn relay() -> Fleet {
     Fleet { lays_floors: true, ..Fleet::new(&[0, 0, 0], 1) }.with_proposals(&[&[1], &[2]])
 }
 
+/// One gateway hands a sole keeper's place to another machine. The keeper is restored, and a second would name it again.
+fn outgrown() -> Fleet {
+    let script = vec![Action::Propose { gateway: 0 }, RESTORE, Action::Propose { gateway: 1 }];
+    Fleet { has_rosters: true, script, ..Fleet::new(&[0, 0], 1) }.with_proposals(&[&[1], &[0]])
+}
+
 #[test]
 fn marks_may_be_handed_over_ahead_of_their_solutions() {
     Fleet { lays_floors: true, ..replaced() }.allows_only(&[BOTH_ANSWERED]);
@@ -182,6 +189,23 @@ fn copies_mislead_only_once_no_holder_is_left() {
     four().with_crashes(2, &[Damage::Restored]).allows_only(&[BOTH_ANSWERED]);
     three().with_crashes(2, &[Damage::Restored]).allows_only(&[BOTH_ANSWERED]);
     Fleet { is_staged: true, ..three() }.with_crashes(3, &[Damage::Restored]).finds(OLD_DISK);
+}
+
+#[test]
+fn a_copy_of_a_keeper_that_was_replaced_waits_for_the_outsiders() {
+    outgrown().allows_only(&[BOTH_ANSWERED]);
+}
+
+#[test]
+fn and_asks_them_again_if_it_is_restored_again() {
+    let mut fleet = outgrown();
+    fleet.script.insert(0, RESTORE);
+    fleet.allows_only(&[BOTH_ANSWERED]);
+}
+
+#[test]
+fn a_copy_that_knows_of_no_other_machine_is_believed() {
+    Fleet { has_rosters: false, ..outgrown() }.finds(NEVER_BACK);
 }
 
 #[test]
