@@ -10,6 +10,8 @@ Nothing is lost, and [the name leads to one of them](a-trusted-copy-shares-its-n
 **Fix.** None has been built. One peer's own list would show most such jobs, but an upload that broke off would then bar its export. A ticket made from the export would name a forgotten job at the next restore.
 The command could keep a failed try's ticket for its next run. That was tried by hand, over HTTP. After a fleet had been wiped and founded again, a restore with a fresh ticket succeeded.
 One with the kept ticket got 503 for all of 20 s, with the advice to `recover`, since a ticket is tied to its fleet's first keepers. A spare copy is better than a restore that is barred just when it is needed.
+A peer could make the ticket's number from the export, and count on past forgotten jobs. On paper that fails where restores are most used: until a new fleet has acknowledged a job, its founder's tickets name the first keepers and others' do not.
+So a retry at another peer would make a twin, which the client's ticket now prevents. It would also name a copy that has been lost.
 
 **Test.** `a_restore_that_overlaps_another_makes_no_second_job` in the end-to-end `exporting.rs` is an expected failure.
 
