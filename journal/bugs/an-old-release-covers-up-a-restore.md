@@ -17,4 +17,5 @@ Every directory from before 0.5 now counts as a copy at its first start, as it d
 **Cost.** The upgrade from 0.4 or earlier waits for every keeper, for `--join` and for the roster. Its steps asked for that already. One who skips them needs `recover` now, where mostly they did not.
 A directory that 0.5 has adopted keeps its verdict.
 
-**Test.** `a_directory_from_before_the_witnesses_is_a_copy_once_and_so_is_its_backup` in `peer/src/store/tests.rs`. It replaces the tests of that judgement, three of which wanted such a directory to be believed.
+**Test.** `a_directory_from_before_the_witnesses_is_a_copy_once_and_so_is_its_backup` in `peer/src/store/tests.rs`. It replaces the tests of that judgement, some of which wanted such a directory to be believed.
+Three tests in `peer/tests/store.rs` fill a directory by hand, and now expect it to count as a copy.
