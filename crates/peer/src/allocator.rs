@@ -81,7 +81,12 @@ pub(crate) fn return_freed_memory() {
     }
 }
 
-pub(crate) fn limit_heaps(_most: u64) {
+/// To be called before any thread is started.
+pub fn fit_heaps_to_addresses() {
+    crate::budget::most_heaps().into_iter().for_each(limit_heaps);
+}
+
+fn limit_heaps(_most: u64) {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[expect(unsafe_code, reason = "it takes no pointer, and locks the allocator")]
     unsafe {

@@ -14,11 +14,8 @@ const HEAPS_FRACTION: u64 = 16;
 const HEAP_BYTES: u64 = 128 * MIB;
 
 /// Left alone, the GNU allocator gives each thread a heap, and those can take all of a limit on addresses.
-/// To be called before any thread is started.
-pub fn fit_heaps_to_addresses() {
-    if let Some(limit) = getrlimit(Resource::As).current {
-        crate::allocator::limit_heaps(1 + limit / HEAPS_FRACTION / HEAP_BYTES);
-    }
+pub(crate) fn most_heaps() -> Option<u64> {
+    getrlimit(Resource::As).current.map(|limit| 1 + limit / HEAPS_FRACTION / HEAP_BYTES)
 }
 
 fn beside_heaps(addresses: u64) -> u64 {

@@ -48,8 +48,8 @@ mod units;
 mod workers;
 
 pub use access::FleetFile;
-pub use allocator::Allocator;
-pub use budget::{available, budget_of_a_peer, fit_heaps_to_addresses};
+pub use allocator::{Allocator, fit_heaps_to_addresses};
+pub use budget::{available, budget_of_a_peer};
 pub use http::{CompanyCertificate, serve_if_child};
 pub use memory::{LEAST_BUDGET, resident};
 pub use process::{Ending, Options, may_pass, run};
