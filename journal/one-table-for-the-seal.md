@@ -3,7 +3,7 @@
 **The problem.** Each bug about an old disk had added a condition to `answers/seal.rs`, until 21 functions graded six kinds of evidence and nobody could say when a seal holds.
 The model check claimed to cover all that safety rests on, but never had a silent outsider. And no page said which faults a disk may have.
 
-**Now.** [disks.md](../docs/internals/disks.md) lists the faults. `disks.rs` turns what peers tell into one `Seat` for each keeper. `seal.rs` is a pure table of three rows over seven conditions.
+**Now.** [disks.md](../docs/internals/disks.md) lists the faults. `disks.rs` turns what peers tell into one `Seat` for each keeper. `seal.rs` is a pure table of three rows over seven conditions. The tests of the old file are in `disks.rs`.
 Writing it showed that the old functions mixed two questions: whether those present know all, which is asked again for each damaged job, and whether a rival could say the same, which is not. Those are the table's columns.
 
 **It decides as before.** Both were run on 1,820,376 cases, of which 857,337 seal: 13 states of a disk on nine shapes of up to nine keepers, with and without a retired site, a silent outsider and a final verdict.
