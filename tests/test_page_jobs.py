@@ -90,7 +90,7 @@ def test_closing_a_form_stops_what_it_has_under_way(page, lab, dialog, escapes):
     upload(page, **FILES, sites=("q1.csv", SITES))
     expect(page.locator("#job-status")).to_have_text("Optimal")
     held = []
-    page.route(re.compile("/(import|what-if)$"), lambda route: held.append(route))
+    page.route(re.compile("/(import|what-if)[?]"), lambda route: held.append(route))
     if dialog == "upload":
         upload(page, **FILES, sites=("q2.csv", SITES))
     else:

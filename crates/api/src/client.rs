@@ -118,6 +118,11 @@ impl Client {
         self.fail_over(&Call { expected: Duration::from_secs(30), ..Call::new(Method::GET, target) }).await
     }
 
+    /// The answer with its trees as the fleet stores them.
+    pub async fn tree(&self, job: &str, parameters: &ReadParameters) -> Result<Bytes, Error> {
+        self.fail_over(&Call::new(Method::GET, format!("/v1/jobs/{job}/tree?{}", query(parameters)?))).await
+    }
+
     pub async fn export(&self, job: &str) -> Result<Bytes, Error> {
         let expected = Duration::from_secs(30);
         self.fail_over(&Call { expected, ..Call::new(Method::GET, format!("/v1/jobs/{job}/export")) }).await

@@ -13,8 +13,8 @@ use std::sync::Mutex;
 
 pub enum Map {
     Whole(Box<Atlas>),
-    /// Nothing of it is unpacked until there is an answer.
-    InPieces(Box<Country>),
+    /// Nothing of it is unpacked until there is an answer. Any numbers stand for that one's edges.
+    InPieces(Box<Country>, Option<Vec<u32>>),
 }
 
 pub enum Drawn {
@@ -27,20 +27,24 @@ impl Map {
         !matches!(self, Self::Whole(atlas) if !atlas.is_of_roads())
     }
 
-    pub fn draw(&self, answer: &Answer) -> Result<Drawn> {
+    pub fn draw(&self, answer: &Answer, needs_rows: bool) -> Result<Drawn> {
         match self {
             Self::Whole(atlas) => Ok(Drawn::Whole(atlas.plan_of_its_job(answer))),
-            Self::InPieces(country) => match answer.edges.as_ref().and_then(|edges| country.lay(edges)) {
-                Some(laying) => Drawn::by_districts(laying, answer),
-                None => Ok(Drawn::Whole(country.atlas()?.plan_of_its_job(answer))),
+            Self::InPieces(country, numbered) => match country.lay_answer(answer, numbered.as_deref()) {
+                Some(laying) => Drawn::by_districts(laying, answer, needs_rows),
+                None => Ok(Drawn::Whole(country.whole(answer, numbered.as_deref())?)),
             },
         }
     }
 }
 
 impl Drawn {
-    pub fn by_districts(laying: Laying, answer: &Answer) -> Result<Self> {
-        spooled(laying, answer).map(Self::Spooled)
+    pub fn by_districts(laying: Laying, answer: &Answer, needs_rows: bool) -> Result<Self> {
+        let progress = &progress(answer);
+        Ok(match needs_rows {
+            true => Self::Spooled(laying.draw(answer, progress)?),
+            false => Self::Whole(laying.sum_up(answer, progress)?),
+        })
     }
 }
 
@@ -50,12 +54,11 @@ pub fn plan_in_pieces(path: &Path, answer: &Answer) -> Option<Plan<Spool>> {
     let country = Country::new(file, Detail::default())
         .ok()
         .filter(|own| answer.instance.as_deref() == Some(own.hash()))?;
-    spooled(country.lay(answer.edges.as_ref()?)?, answer).ok()
+    country.lay_answer(answer, None)?.draw(answer, &progress(answer)).ok()
 }
 
-fn spooled(laying: Laying, answer: &Answer) -> Result<Plan<Spool>> {
+fn progress(answer: &Answer) -> impl Fn(f64) + Sync {
     peer::Allocator::suit_districts();
     let line = Mutex::new(Line::new(&MultiProgress::new(), &answer.name));
-    let show = |share: f64| _ = line.lock().map(|line| line.show_share("drawing the plan", share));
-    Ok(laying.draw(answer, &show)?)
+    move |share| _ = line.lock().map(|line| line.show_share("drawing the plan", share))
 }

@@ -185,7 +185,7 @@ impl PlanFiles {
             return Ok(None);
         }
         if self.draws_by_districts(file)? {
-            return Ok(Some(Map::InPieces(self.country(file.to_vec())?.into())));
+            return Ok(Some(Map::InPieces(self.country(file.to_vec())?.into(), None)));
         }
         if let Some(instance) = loaded.file() {
             detail.check(instance)?;
@@ -236,7 +236,7 @@ impl PlanFiles {
     pub fn deliver(&self, map: Option<&Map>, answer: &Answer, as_json: bool) -> Result<()> {
         self.deliver_with(
             map.is_some_and(Map::is_of_roads),
-            map.map(|map| || map.draw(answer)),
+            map.map(|map| || map.draw(answer, self.needs_rows())),
             answer,
             as_json,
         )
@@ -283,7 +283,7 @@ impl PlanFiles {
                 .for_each(|note| eprintln!("{}", note.replace(char::is_control, " ")));
         }
         // If the plan could not be written, its edges are the only copy of the tree.
-        let is_bare = self.no_edges && written.is_ok();
+        let is_bare = self.no_edges && (written.is_ok() || answer.edges.as_ref().is_some_and(Vec::is_empty));
         let has_bill = |plan: &Summary| {
             is_of_roads || plan.bill.has_revenues() || plan.bill.has_phases() || self.has_outlook()
         };
@@ -304,6 +304,11 @@ impl PlanFiles {
 
     fn written(&self, plan: Plan) -> (Option<Summary>, Result<()>) {
         summed_up(self.write(&plan), plan)
+    }
+
+    /// A bill needs none.
+    pub fn needs_rows(&self) -> bool {
+        self.needs_all_rows() || self.gpkg.is_some() || self.geojson.is_some() || self.layers.is_some()
     }
 
     fn needs_all_rows(&self) -> bool {

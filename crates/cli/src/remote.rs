@@ -5,6 +5,7 @@ use crate::progress::Line;
 use crate::{copies, input, seen, show};
 use anyhow::{Result, bail};
 use api::{Answer, Client, Credential, Edges, ErrorKind, JobList, QuorumParameters, ReadParameters, Status};
+use peer::packed::PackedAnswer;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -165,12 +166,20 @@ impl Session {
         error
     }
 
-    pub async fn file(&self, job: &str) -> Result<impl Deref<Target = [u8]> + use<>, api::Error> {
+    pub async fn file(
+        &self,
+        job: &str,
+    ) -> Result<impl Deref<Target = [u8]> + Send + Sync + use<>, api::Error> {
         self.client.file(job, &QuorumParameters { without_quorum: self.without_quorum.then_some(true) }).await
     }
 
     pub async fn read(&self, job: &str, edges: Edges) -> Result<Answer, api::Error> {
         self.client.status(job, &self.reading(job, edges)).await.inspect(seen::remember)
+    }
+
+    pub async fn tree(&self, job: &str) -> Result<PackedAnswer, api::Error> {
+        let parameters = ReadParameters { edges: None, ..self.reading(job, Edges::Never) };
+        PackedAnswer::from_bytes(&self.client.tree(job, &parameters).await?)
     }
 
     fn reading(&self, job: &str, edges: Edges) -> ReadParameters {
@@ -184,8 +193,18 @@ impl Session {
 
     /// Follows a job until it ends. `known` is its latest answer, if there has been one.
     pub async fn wait(&self, job: &str, known: Option<&Answer>, line: &Line) -> Result<Answer, api::Error> {
+        self.wait_for(job, known, line, Edges::OnceEnded).await
+    }
+
+    pub async fn wait_for(
+        &self,
+        job: &str,
+        known: Option<&Answer>,
+        line: &Line,
+        edges: Edges,
+    ) -> Result<Answer, api::Error> {
         let client = self.client.clone().patience(Duration::ZERO);
-        let mut parameters = self.reading(job, Edges::OnceEnded);
+        let mut parameters = self.reading(job, edges);
         parameters.wait = Some(PROGRESS_EVERY.as_secs_f64());
         let mut latest = known.cloned();
         let mut heard = Instant::now();

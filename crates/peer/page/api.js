@@ -31,3 +31,12 @@ export const request = (path, options = {}) =>
   });
 
 export const json = async (path, options) => parseExactly(await (await request(path, options)).text());
+
+/** For a reply that holds an instance: its JSON, with that as a blob in `file`. */
+export async function withFile(path, options) {
+  const reply = await request(`${path}?attached=true`, options);
+  for (let bytes = 1 << 16; ; bytes *= 8) {
+    const end = new Uint8Array(await reply.slice(0, bytes).arrayBuffer()).indexOf(10);
+    if (end >= 0 || bytes > reply.size) return { ...JSON.parse(await reply.slice(0, end).text()), file: reply.slice(end + 1) };
+  }
+}

@@ -6,6 +6,7 @@ import { amount, count, number, roughly } from "./format.js";
 export const LOOKS = {
   road: null,
   cable: null,
+  site: null,
   junction: null,
   finding: "Finding",
   unserved: "Not served",
@@ -108,9 +109,9 @@ export function figures(properties) {
   return { title: facts.name || id, rows: [...rows, ...shared].flat() };
 }
 
-export function summarise({ tally: { cables, sites, towns, served }, geographic, cost, bill }) {
+export function summarise({ tally: { cables, sites, towns, served }, geographic, cost, bill, source }) {
   const wanted = sites ? count(sites, "site") : count(towns, geographic ? "town" : "terminal");
-  if (cost == null) return `${wanted}, and no tree.`;
+  if (cost == null) return source ? `${wanted}.` : `${wanted}, and no tree.`;
   const mayLeave = sites || served < towns || bill.some((row) => row.revenue != null);
   return `${mayLeave ? `${number(served)} of ${wanted} served` : `${wanted} to serve`}, ${count(cables, "cable")}.`;
 }

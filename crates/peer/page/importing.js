@@ -17,13 +17,32 @@ const INDEXES = "sbn sbx qix qmd qml qpj xml ain aih atx cst fix idx ixs mxs".sp
 export const stem = (file) => file.name.replace(/(\.osm)?\.[^.]*$/, "");
 const extension = (file) => file.name.split(".").at(-1).toLowerCase();
 
-const inBase64 = (file) =>
-  new Promise((resolve, reject) => {
-    const reader = new FileReader();
-    reader.onload = () => resolve(reader.result.split("base64,")[1] ?? "");
-    reader.onerror = () => reject(new Error(`${file.name} cannot be read. Choose it again.`));
-    reader.readAsDataURL(file);
-  });
+/** Whole triples, and far shorter than a string may be. */
+const BYTES_AT_ONCE = 3 << 23;
+
+/** As a blob. */
+async function inBase64(file) {
+  const parts = [];
+  const read = (part) =>
+    new Promise((resolve, reject) => {
+      const reader = new FileReader();
+      reader.onload = () => resolve(new Blob([reader.result.split("base64,")[1] ?? ""]));
+      reader.onerror = () => reject(new Error(`${file.name} cannot be read. Choose it again.`));
+      reader.readAsDataURL(part);
+    });
+  for (let at = 0; at === 0 || at < file.size; at += BYTES_AT_ONCE) parts.push(await read(file.slice(at, at + BYTES_AT_ONCE)));
+  return new Blob(parts);
+}
+
+/** As the parts of its JSON. A blob is a string that needs no escapes. */
+function inParts(value) {
+  const between = (all) => all.flatMap((own, at) => (at > 0 ? [",", ...own] : own));
+  if (value instanceof Blob) return ['"', value, '"'];
+  if (Array.isArray(value)) return ["[", ...between(value.map(inParts)), "]"];
+  if (!value || typeof value !== "object") return [JSON.stringify(value ?? null)];
+  const entries = Object.entries(value).filter(([, own]) => own !== undefined);
+  return ["{", ...between(entries.map(([name, own]) => [`${JSON.stringify(name)}:`, ...inParts(own)])), "}"];
+}
 
 /** Each file is a layer, but for those that go with a Shapefile. */
 async function datasets([...files], layer) {
@@ -86,8 +105,8 @@ async function imported(fields, name, layers, options, signal) {
   Object.assign(request, answers(sent.map((file) => file.name)));
   const typed = fields.built.value.split(";").map((status) => status.trim());
   request.built = [...typed.filter(Boolean), ...(request.built ?? [])];
-  const body = JSON.stringify(request);
-  const reply = api.json("import", { method: "POST", body, seconds: 600, signal });
+  const body = new Blob(inParts(request));
+  const reply = api.withFile("import", { method: "POST", body, seconds: 600, signal });
   const { file, remarks, warnings, obstacle } = await reply.catch(putQuestions);
   if (obstacle) throw new Error(forPage(obstacle));
   return Object.assign(new File([file], `${name}.stp`), { remarks: [...warnings, ...remarks].map(forPage) });

@@ -4,6 +4,7 @@ import { complain, explain, offerActions } from "./actions.js";
 import * as api from "./api.js";
 import { loadLayer } from "./background.js";
 import { showTimeline } from "./chart.js";
+import { isHuge, loadCountry, look } from "./country.js";
 import { offerCurve } from "./curve.js";
 import { element, find, mirror, write } from "./dom.js";
 import { follower, leaveJob } from "./follow.js";
@@ -49,10 +50,15 @@ const followTimeline = follower(
   () => {},
 );
 const followPlan = follower(
-  async (_, path) => [await loadLayer("plan", path), path],
-  (newer) => {
-    [plan, planSource, planFault] = [...newer, null];
-    acceptDetail();
+  async (job, path) => ({ path, ...((!target && (await loadCountry(job, path, plan))) || { head: await loadLayer("plan", path) }) }),
+  ({ path, head, onlySites, fault }) => {
+    planFault = fault ?? null;
+    if (!onlySites || !plan) {
+      planSource = path;
+      acceptDetail();
+    }
+    if (!head) return showTable();
+    plan = head;
     showPlan(plan);
     showTable();
     followLayers();
@@ -69,8 +75,9 @@ const followRoads = follower(
   (roads) => showLayer("roads", roads),
   () => {},
 );
+const reportPath = () => (plan.source ? `${plan.source}&part=report` : planSource.replace("format=geojson", "format=report"));
 const followFindings = follower(
-  async (_, areWanted) => (areWanted ? loadLayer("findings", planSource.replace("format=geojson", "format=report")) : null),
+  async (_, areWanted) => (areWanted ? loadLayer("findings", reportPath()) : null),
   (findings) => {
     showLayer("findings", findings);
     if (findings) showOutliers();
@@ -157,7 +164,8 @@ function showTable() {
   offerChanges(shown, plan, !!plan?.isOfRoads);
   offerCurve(shown, plan);
   for (const part of document.querySelectorAll(".of-roads")) part.hidden = !plan?.isOfRoads;
-  find("#compare").hidden = find("[data-download='report.geojson']").hidden = !plan?.geographic;
+  find("[data-download='report.geojson']").hidden = !plan?.geographic;
+  find("#compare").hidden = !plan?.geographic || isHuge(plan);
 }
 
 /** The choice stays with its job as the list changes. */
@@ -223,12 +231,12 @@ export function showJob(job, jobs, absence) {
 function followLayers() {
   if (!shown?.answer) return;
   const { job } = shown;
-  followPlan(job, planPath(job, "geojson"), target ? "" : state(shown));
+  followPlan(job, planPath(job, "geojson"), target ? "" : state(shown) + look(job));
   compare();
   if (!plan?.box) return;
   const wantsReport = find("#outliers").open || (plan.isOfRoads && wantsFindings.checked);
   followFindings(job, wantsReport && `${planSource} at ${plan.cost}`, "");
-  if (!plan.geographic) return;
+  if (!plan.geographic || isHuge(plan)) return;
   if (followsParent && plan.variant_of && !target) followParent(job, "", relatives(shown, others).map((other) => `${other.job} ${state(other)}`));
   followRoads(job, "", "");
 }
@@ -237,7 +245,7 @@ find("#outliers").ontoggle = followLayers;
 
 function compare() {
   const earlier = offerComparisons(shown);
-  const canCompare = plan?.geographic && !target && shown.answer?.cost != null;
+  const canCompare = plan?.geographic && !isHuge(plan) && !target && shown.answer?.cost != null;
   followChanges(shown.job, canCompare ? earlier.job : "", [shown, earlier].map(state));
 }
 

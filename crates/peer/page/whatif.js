@@ -1,7 +1,6 @@
 // The chosen job again, with one change: a route that was clicked, or something from the form.
 
 import * as api from "./api.js";
-import { ask } from "./background.js";
 import { element, find, write } from "./dom.js";
 import { closePopup, onRouteClick } from "./map/pointer.js";
 import { keepView } from "./map/view.js";
@@ -26,8 +25,8 @@ let sending = new AbortController();
 /** Returns the id of the new job. */
 export async function submitVariant(job, change, signal) {
   const body = JSON.stringify(change);
-  const reply = await api.request(`jobs/${job}/what-if`, { method: "POST", body, seconds: 600, signal });
-  const { name, file, obstacle, parameters, warnings } = await ask("unwrap", reply);
+  const reply = await api.withFile(`jobs/${job}/what-if`, { method: "POST", body, seconds: 600, signal });
+  const { name, file, obstacle, parameters, warnings } = reply;
   if (obstacle) throw new Error(forPage(obstacle));
   const query = Object.entries({ name, ...parameters }).filter(([, value]) => value != null);
   const key = `${job} ${body}`;

@@ -50,7 +50,7 @@ pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
 /// All of a view that its edges are made from.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Trees {
-    best: Option<Arc<Solution>>,
+    pub best: Option<Arc<Solution>>,
     cheapest: Option<Arc<Solution>>,
 }
 

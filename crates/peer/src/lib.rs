@@ -30,6 +30,7 @@ mod memory;
 mod meter;
 pub mod network;
 mod niceness;
+pub mod packed;
 mod process;
 mod program;
 mod proofs;

@@ -63,11 +63,20 @@ impl<'a> Columns<'a> {
         Ok(Self { unread: block, zstd: zstd::bulk::Decompressor::new().or(Err(Error::NoMemory))? })
     }
 
-    fn stream(&mut self, most_bytes: usize) -> Result<Vec<u8>> {
+    fn packed_stream(&mut self) -> Result<&'a [u8]> {
         let (length, rest) = self.unread.split_first_chunk().ok_or(Error::Damaged)?;
         let packed;
         (packed, self.unread) =
             rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(Error::Damaged)?;
+        Ok(packed)
+    }
+
+    pub fn skip(&mut self, columns: usize) -> Result<()> {
+        (0..3 * columns).try_for_each(|_| self.packed_stream().map(drop))
+    }
+
+    fn stream(&mut self, most_bytes: usize) -> Result<Vec<u8>> {
+        let packed = self.packed_stream()?;
         let bytes = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
         let bytes = bytes.filter(|&bytes| bytes <= most_bytes as u64).ok_or(Error::Damaged)?;
         self.zstd.decompress(packed, bytes as usize).or(Err(Error::Damaged))

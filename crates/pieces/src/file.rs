@@ -1,7 +1,7 @@
 //! Reads a file block by block. Each is held against its hash first.
 
 use crate::error::{Error, Result, ensure};
-use crate::graph::Graph;
+use crate::graph::{Graph, Site};
 use crate::legend::Legend;
 use crate::manifest::{FORMAT, MAGIC, Manifest, Piece};
 use crate::places::{self, Place};
@@ -104,6 +104,11 @@ impl<'a> File<'a> {
 
     pub fn graph(&self, piece: usize) -> Result<Graph> {
         Graph::unpack(self.block(1 + piece)?, &self.manifest.pieces[piece], &self.manifest)
+    }
+
+    /// Those of its graph alone.
+    pub fn sites(&self, piece: usize) -> Result<Vec<Site>> {
+        Graph::unpack_sites(self.block(1 + piece)?, &self.manifest.pieces[piece], &self.manifest)
     }
 
     /// Their vertices rise.

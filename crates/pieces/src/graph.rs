@@ -9,6 +9,8 @@ const GROUP: u64 = 4;
 const PROTECTED: u64 = 8;
 const HAS_ALLOWANCE: u64 = 16;
 
+const COLUMNS_OF_EDGES: usize = 6;
+
 /// Both lists rise by their numbers.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Graph {
@@ -118,7 +120,15 @@ impl Graph {
             let length = short(lengths.get(place).copied().unwrap_or(0))?;
             edges.push(Edge { number, ends: trail.last, cost, length });
         }
+        Ok(Self { edges, sites: Self::sites(columns, piece, manifest)? })
+    }
 
+    pub(crate) fn unpack_sites(block: &[u8], piece: &Piece, manifest: &Manifest) -> Result<Vec<Site>> {
+        let mut columns = Columns::of(block)?;
+        columns.skip(COLUMNS_OF_EDGES).and_then(|()| Self::sites(columns, piece, manifest))
+    }
+
+    fn sites(mut columns: Columns, piece: &Piece, Manifest { facts, .. }: &Manifest) -> Result<Vec<Site>> {
         let count = piece.sites as usize;
         let (vertices, roles) = (columns.runs(count, facts.vertices.into())?, columns.exactly(count)?);
         let mut prizes = columns.exactly(piece.prizes as usize)?.into_iter();
@@ -138,7 +148,7 @@ impl Graph {
             let (is_group, is_protected) = (role & GROUP > 0, role & PROTECTED > 0);
             Ok(Site { vertex, demand, is_group, is_protected, allowance: allowance.transpose()? })
         };
-        Ok(Self { edges, sites: vertices.into_iter().zip(roles).map(site).collect::<Result<_>>()? })
+        vertices.into_iter().zip(roles).map(site).collect()
     }
 }
 

@@ -318,15 +318,16 @@ impl Instance {
         Some(self.list(self.tree_of(solution)?, |edge| self.stated_cost(edge)))
     }
 
-    /// The same, if it costs what it says.
-    pub fn stated_edges_if_valid(&self, solution: &Solution) -> Option<Vec<StatedEdge>> {
-        let tree = self.tree_of(&solution.bytes).filter(|tree| tree.cost == solution.cost)?;
-        Some(self.list(tree, |edge| self.stated_cost(edge)))
-    }
-
     /// A solution's edges, by their places in the file.
     pub fn edge_ids_of(&self, solution: &[u8]) -> Option<Vec<EdgeId>> {
         Some(self.own_edges(self.tree_of(solution)?))
+    }
+
+    /// The same, if it costs what it says.
+    pub fn edges_if_valid(&self, solution: &Solution) -> Option<Vec<EdgeId>> {
+        self.tree_of(&solution.bytes)
+            .filter(|tree| tree.cost == solution.cost)
+            .map(|tree| self.own_edges(tree))
     }
 
     /// In the file's own numbers, and at its own costs.

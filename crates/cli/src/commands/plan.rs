@@ -46,7 +46,8 @@ pub fn run(args: Args) -> Result<Exit> {
                 .filter(|_| !args.json || args.plan_files.no_edges)
                 .for_each(|edges| *edges = Vec::new());
             given.forget();
-            let drawn = Drawn::by_districts(laying, &answer).with_context(|| fault(&args, &given))?;
+            let drawn = Drawn::by_districts(laying, &answer, args.plan_files.needs_rows())
+                .with_context(|| fault(&args, &given))?;
             return args
                 .plan_files
                 .deliver_with(true, Some(|| Ok(drawn)), &answer, args.json)

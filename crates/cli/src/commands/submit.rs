@@ -51,6 +51,10 @@ pub struct Args {
 }
 
 impl Args {
+    fn prints_edges(&self) -> bool {
+        self.remote.json && !self.no_edges
+    }
+
     fn settings(&self) -> JobSettings {
         let settings = self.solving.settings();
         if self.certify { JobSettings { assurance: Assurance::Certify, ..settings } } else { settings }
@@ -74,8 +78,7 @@ pub fn run(args: Args) -> Result<Exit> {
         let (mut answers, mut exit) = (Vec::new(), Exit::Done);
         while let Some(outcome) = jobs.next().await {
             match outcome {
-                Ok(mut answer) => {
-                    answer.edges.take_if(|_| args.no_edges);
+                Ok(answer) => {
                     if args.remote.json {
                         screen.suspend(|| show::json(&answer))?;
                     }
@@ -113,7 +116,7 @@ async fn see_through(
         without: Some(args.solving.without.join(",")),
         round: args.solving.round.clone(),
         assurance: Some(args.settings().assurance),
-        edges: args.wait.then_some(Edges::OnceEnded),
+        edges: if args.prints_edges() { args.wait.then_some(Edges::OnceEnded) } else { Some(Edges::Never) },
     };
     let file = packed.await?.context(name.clone())?;
     let turn = uploads
@@ -129,7 +132,8 @@ async fn see_through(
         return Ok(answer);
     }
     let lost = format!("{name}: job {} goes on, but cannot be followed", answer.job);
-    let answer = session.wait(&answer.job, Some(&answer), line).await.context(lost)?;
+    let edges = if args.prints_edges() { Edges::OnceEnded } else { Edges::Never };
+    let answer = session.wait_for(&answer.job, Some(&answer), line, edges).await.context(lost)?;
     line.announce(show::summary(&answer));
     Ok(answer)
 }

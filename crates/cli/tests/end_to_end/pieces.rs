@@ -84,6 +84,11 @@ fn a_fleet_takes_pieces_and_draws_their_plan() {
             [&result["cost"], &result["instance"]],
             [&solved.answer()["cost"], &solved.answer()["instance"]]
         );
+        // With no list of edges, it is drawn from their numbers.
+        let bare = fleet.ask(&format!("result {job} --no-edges --geojson bare.geojson")).exits(0).answer();
+        assert_eq!([&bare["edges"], &bare["instance"]], [&Value::Null, &result["instance"]]);
+        assert_eq!(fleet.desk.read("bare.geojson"), fleet.desk.read("result.geojson"));
+        assert_eq!(result["edges"], solved.answer()["edges"]);
         let (status, plan) = fleet.http(2, &format!("GET /v1/watch/{job}/plan?format=geojson"), b"");
         assert_eq!(
             [features(&plan), features(&fleet.desk.read("result.geojson"))],

@@ -85,6 +85,10 @@ pub struct Unwritten {
 }
 
 impl Unwritten {
+    pub fn edges(&self) -> usize {
+        self.draft.edges.len()
+    }
+
     /// Returns how many bytes it has. With no `form` that goes by its size.
     pub fn write(self, form: Option<Form>, out: &mut dyn io::Write) -> io::Result<usize> {
         let bytes = self.draft.write(&self.name, form, out);
@@ -94,9 +98,18 @@ impl Unwritten {
 }
 
 impl Imported<Unwritten> {
-    pub(super) fn in_memory(mut self) -> Imported {
+    /// With no `form` that goes by its size.
+    pub fn in_form(self, form: Option<Form>) -> Imported<Vec<u8>> {
+        self.written(|draft, name| draft.bytes(name, form))
+    }
+
+    pub(super) fn in_memory(self) -> Imported {
+        self.written(Draft::file)
+    }
+
+    fn written<F>(mut self, write: impl FnOnce(&Draft, &str) -> F) -> Imported<F> {
         let draft = std::mem::take(&mut self.file.draft);
-        let file = draft.file(&self.file.name);
+        let file = write(&draft, &self.file.name);
         drop_aside(draft);
         self.with_file(file)
     }

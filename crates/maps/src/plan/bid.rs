@@ -49,7 +49,7 @@ impl Sums {
     fn buy(&mut self, fields: &Fields, model: usize, count: u64, item: &Item) {
         let own = self.models.entry(model).or_default();
         own.0 += count;
-        own.1.add(item);
+        own.1.add_rounded(item);
         self.book(fields, |own| own.1 += &item.cost);
     }
 
@@ -60,17 +60,19 @@ impl Sums {
             rows.iter().for_each(|row| book(&mut own, &row.fields));
             own
         };
-        for Self { scopes, models } in in_chunks(rows, of_some) {
-            for (scope, (market, cost)) in scopes {
-                let own = self.scopes.entry(scope).or_default();
-                own.0.add_all(&market);
-                own.1 += &cost;
-            }
-            for (model, (count, item)) in models {
-                let own = self.models.entry(model).or_default();
-                own.0 += count;
-                own.1.add(&item);
-            }
+        in_chunks(rows, of_some).for_each(|own| self.merge(own));
+    }
+
+    fn merge(&mut self, Self { scopes, models }: Self) {
+        for (scope, (market, cost)) in scopes {
+            let own = self.scopes.entry(scope).or_default();
+            own.0.add_all(&market);
+            own.1 += &cost;
+        }
+        for (model, (count, item)) in models {
+            let own = self.models.entry(model).or_default();
+            own.0 += count;
+            own.1.add_rounded(&item);
         }
     }
 }
@@ -78,6 +80,10 @@ impl Sums {
 impl Bid {
     pub fn new(catalogue: Option<&Catalogue>, outlook: &Outlook) -> Self {
         Self { catalogue: catalogue.cloned(), outlook: outlook.clone(), sums: Sums::default() }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.sums.merge(other.sums);
     }
 
     /// Any of a plan's, as with the next two.

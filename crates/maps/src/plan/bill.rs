@@ -3,15 +3,13 @@
 
 use super::bid::{Bid, Scope};
 use super::columns::{WAS_SERVED, fee, to_centimetres};
-use super::items::{Item, Subtotal, amount};
+use super::items::{Item, amount};
 use crate::amounts::{decimal, float};
-use crate::hashing::Hasher;
-use crate::parallel::{in_chunks, in_order};
-use crate::read::gis::write::Layer;
-use crate::read::gis::write::Row;
+use crate::hashing::HashMap;
+use crate::read::gis::write::{Keyed, Layer, Row};
 use crate::read::gis::{Fields, RATE};
 use crate::read::tags::level::structure;
-use indexmap::IndexMap;
+use rayon::prelude::*;
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use steiner::format::Amount;
@@ -23,6 +21,7 @@ pub const LEFT_OUT: &str = "left_out";
 pub const UNPLANNED: &str = "unplanned";
 pub const CONNECTION: &str = "connection";
 pub const OPENING: &str = "opening";
+const ROWS_PER_CHUNK: usize = 4096;
 const COLUMNS: &[&str] = &[
     "class",
     "status",
@@ -50,7 +49,8 @@ pub struct Bill {
     pub(super) bid: Bid,
     /// What is spent, and on how many.
     pub(super) total: Part,
-    by_exchange: IndexMap<String, Part, Hasher>,
+    /// Each with the first row that names it, by which they are listed.
+    by_exchange: HashMap<String, (Rank, Part)>,
     by_phase: BTreeMap<usize, Part>,
     /// All that went in, but for exchanges, and towns that are only there to be passed through.
     pub(super) wanted: Count,
@@ -94,73 +94,26 @@ pub(super) struct Takings {
     pub revenue: Amount,
 }
 
+/// Whether a row is a cable's, and its key.
+type Rank = (bool, u32);
+
 /// What a cable or a connection is booked to.
 struct Account {
+    rank: Rank,
     exchange: Option<String>,
     phase: Option<usize>,
 }
 
-/// Some cables, added up under all that the bill has them under.
-#[derive(Default)]
-struct Cables {
-    items: BTreeMap<Heading, Subtotal>,
-    total: Subtotal,
-    by_exchange: IndexMap<String, Subtotal, Hasher>,
-    by_phase: BTreeMap<usize, Subtotal>,
-}
-
-/// What a site's row says.
-struct Customer {
-    status: Option<&'static str>,
-    count: Count,
-    was_served: bool,
-    fee: Option<Amount>,
-    revenue: Option<Amount>,
-    account: Account,
-}
-
-impl Cables {
-    fn of(rows: &[Row]) -> Self {
-        let mut cables = Self::default();
-        for Row { fields, .. } in rows {
-            let heading = Heading {
-                exists: fields.cell("status").as_deref() == Some("existing"),
-                class: class(fields),
-                structure: structure(fields),
-                row: whole(fields, "tariff_row"),
-                rate: amount(fields, RATE),
-            };
-            let (item, Account { exchange, phase }) = (Item::of(fields), Account::of(fields));
-            cables.items.entry(heading).or_default().add(&item);
-            cables.total.add(&item);
-            exchange.into_iter().for_each(|id| cables.by_exchange.entry(id).or_default().add(&item));
-            phase.into_iter().for_each(|phase| cables.by_phase.entry(phase).or_default().add(&item));
-        }
-        cables
-    }
-}
-
-impl Customer {
-    /// `None` for a town that is only there to be passed through.
-    fn of(Row { fields: site, .. }: &Row) -> Option<Self> {
-        // The towns of a plan from before 0.3 have no status.
-        let status = site.cell("status").or((site.flag("connected") == Some(true)).then(|| SERVED.into()));
-        (site.flag("serve") != Some(false)).then(|| Self {
-            status: [SERVED, DOES_NOT_PAY, TOO_FAR, LEFT_OUT, UNPLANNED]
-                .into_iter()
-                .find(|&own| status.as_deref() == Some(own)),
-            count: Count { sites: usize::from(site.flag("source") != Some(true)), premises: premises(site) },
-            was_served: site.flag(WAS_SERVED) == Some(true),
-            fee: fee(site),
-            revenue: amount(site, "revenue"),
-            account: Account::of(site),
-        })
-    }
-}
-
 impl Account {
-    fn of(fields: &Fields) -> Self {
-        Self { exchange: fields.text(&["exchange"]), phase: whole(fields, "phase") }
+    fn of(rank: Rank, fields: &Fields) -> Self {
+        Self { rank, exchange: fields.text(&["exchange"]), phase: whole(fields, "phase") }
+    }
+}
+
+impl Takings {
+    fn add(&mut self, other: &Self) {
+        self.count.add(other.count);
+        self.revenue += &other.revenue;
     }
 }
 
@@ -176,7 +129,7 @@ impl Count {
 
 impl Part {
     fn add(&mut self, spent: &Item, served: Count) {
-        self.spent.add(spent);
+        self.spent.add_rounded(spent);
         self.served.add(served);
     }
 }
@@ -196,34 +149,107 @@ pub fn class(cable: &Fields) -> String {
 
 impl Bill {
     pub(super) fn of(cables: &[Row], sites: &[Row], lack: Option<String>) -> Self {
+        let keys = Vec::from_iter(0..cables.len().max(sites.len()) as u32);
         let mut bill = Self { lack, ..Self::default() };
-        bill.add_rows_of_sites(sites);
-        bill.add_rows_of_cables(cables);
+        bill.merge(Self::of_some([cables, sites].map(|rows| Keyed { keys: &keys[..rows.len()], rows })));
         bill
     }
 
-    /// They come before any cables.
-    pub(super) fn add_rows_of_sites(&mut self, sites: &[Row]) {
-        self.has_sites |= !sites.is_empty();
-        in_order(sites, Customer::of).flatten().for_each(|site| self.add_site(site));
+    /// Of any cables and sites of a plan.
+    pub(super) fn of_some([cables, sites]: [Keyed; 2]) -> Self {
+        let of = |some: Keyed, add: fn(&mut Self, u32, &Fields)| {
+            let chunks = some.keys.par_chunks(ROWS_PER_CHUNK).zip(some.rows.par_chunks(ROWS_PER_CHUNK));
+            Vec::from_par_iter(chunks.map(|(keys, rows)| {
+                let mut own = Self::default();
+                keys.iter().zip(rows).for_each(|(&key, row)| add(&mut own, key, &row.fields));
+                own
+            }))
+        };
+        let mut bill = Self { has_sites: !sites.rows.is_empty(), ..Self::default() };
+        of(sites, Self::add_site)
+            .into_iter()
+            .chain(of(cables, Self::add_cable))
+            .for_each(|own| bill.merge(own));
+        bill
     }
 
-    pub(super) fn add_rows_of_cables(&mut self, cables: &[Row]) {
-        in_chunks(cables, Cables::of).for_each(|cables| self.add_cables(cables));
-    }
-
-    fn add_cables(&mut self, Cables { items, total, by_exchange, by_phase }: Cables) {
-        items.into_iter().for_each(|(heading, own)| self.items.entry(heading).or_default().add_all(&own));
-        self.total.spent.add_all(&total);
+    /// The order in which a plan's parts come changes nothing.
+    pub(super) fn merge(&mut self, other: Self) {
+        let Self {
+            lack,
+            has_sites,
+            items,
+            fees,
+            openings,
+            bid,
+            total,
+            by_exchange,
+            by_phase,
+            wanted,
+            left_out,
+            too_far,
+            exchanges,
+            earlier,
+            won,
+            forgone,
+            cost_at_a_price: _,
+        } = other;
+        self.lack = self.lack.take().or(lack);
+        self.has_sites |= has_sites;
+        self.exchanges += exchanges;
+        self.bid.merge(bid);
+        items.into_iter().for_each(|(heading, own)| self.items.entry(heading).or_default().add_rounded(&own));
+        for (own, other) in [(&mut self.fees, fees), (&mut self.openings, openings), (&mut self.total, total)]
+        {
+            own.add(&other.spent, other.served);
+        }
         by_exchange
             .into_iter()
-            .for_each(|(id, own)| self.by_exchange.entry(id).or_default().spent.add_all(&own));
-        by_phase
-            .into_iter()
-            .for_each(|(phase, own)| self.by_phase.entry(phase).or_default().spent.add_all(&own));
+            .for_each(|(id, (rank, own))| self.exchange(id, rank).add(&own.spent, own.served));
+        for (phase, own) in by_phase {
+            self.by_phase.entry(phase).or_default().add(&own.spent, own.served);
+        }
+        for (own, other) in
+            [(&mut self.wanted, wanted), (&mut self.left_out, left_out), (&mut self.too_far, too_far)]
+        {
+            own.add(other);
+        }
+        for (own, other) in [(&mut self.earlier, earlier), (&mut self.won, won), (&mut self.forgone, forgone)]
+        {
+            own.add(&other);
+        }
     }
 
-    fn add_site(&mut self, Customer { status, count, was_served, fee, revenue, account }: Customer) {
+    fn exchange(&mut self, id: String, rank: Rank) -> &mut Part {
+        let (first, part) = self.by_exchange.entry(id).or_insert_with(|| (rank, Part::default()));
+        *first = rank.min(*first);
+        part
+    }
+
+    fn add_cable(&mut self, key: u32, fields: &Fields) {
+        let heading = Heading {
+            exists: fields.cell("status").as_deref() == Some("existing"),
+            class: class(fields),
+            structure: structure(fields),
+            row: whole(fields, "tariff_row"),
+            rate: amount(fields, RATE),
+        };
+        let item = Item::of(fields);
+        self.items.entry(heading).or_default().add_rounded(&item);
+        self.spend(Account::of((true, key), fields), &item, Count::default());
+    }
+
+    fn add_site(&mut self, key: u32, site: &Fields) {
+        // Such a town is only there to be passed through.
+        if site.flag("serve") == Some(false) {
+            return;
+        }
+        // The towns of a plan from before 0.3 have no status.
+        let status =
+            site.cell("status").or_else(|| (site.flag("connected") == Some(true)).then(|| SERVED.into()));
+        let (status, was_served) = (status.as_deref(), site.flag(WAS_SERVED) == Some(true));
+        let count = Count { sites: usize::from(site.flag("source") != Some(true)), premises: premises(site) };
+        let (fee, revenue, account) = (fee(site), amount(site, "revenue"), Account::of((false, key), site));
         self.wanted.add(count);
         if count.sites == 0 && status == Some(DOES_NOT_PAY) {
             return;
@@ -262,12 +288,9 @@ impl Bill {
     }
 
     fn spend(&mut self, on: Account, item: &Item, served: Count) {
-        let exchange = on.exchange.map(|id| self.by_exchange.entry(id).or_default());
-        let phase = on.phase.map(|phase| self.by_phase.entry(phase).or_default());
-        [Some(&mut self.total), exchange, phase]
-            .into_iter()
-            .flatten()
-            .for_each(|part| part.add(item, served));
+        self.total.add(item, served);
+        on.exchange.into_iter().for_each(|id| self.exchange(id, on.rank).add(item, served));
+        on.phase.into_iter().for_each(|phase| self.by_phase.entry(phase).or_default().add(item, served));
     }
 
     pub(super) fn has_plan(&self) -> bool {
@@ -388,10 +411,11 @@ impl Bill {
         rows.extend(unserved.map(|amount| row("forgone at the price").with("revenue", decimal(&amount))));
         rows.extend((self.left_out.sites > 0).then(|| self.left_out.onto(row("left out"))));
         rows.extend(self.bid.rows());
-        let exchanges = self.by_exchange.iter().filter(|_| self.by_exchange.len() > 1);
-        rows.extend(
-            exchanges.map(|(id, own)| part(&format!("exchange {id}"), Scope::Exchange(id.clone()), own)),
-        );
+        let mut exchanges = Vec::from_iter(self.by_exchange.iter().filter(|_| self.by_exchange.len() > 1));
+        exchanges.sort_unstable_by_key(|(_, (rank, _))| rank);
+        for (id, (_, own)) in exchanges {
+            rows.push(part(&format!("exchange {id}"), Scope::Exchange(id.clone()), own));
+        }
         rows.extend(
             self.by_phase
                 .iter()

@@ -4,17 +4,21 @@
 use super::atlas::Atlas;
 use super::detail::Detail;
 use super::district::{self, District, damaged};
-use super::division::Division;
+use super::division::{Division, Edges};
 use super::layers::Plan;
+use super::pyramid::Builder;
 use super::rows::Extras;
+use super::sums::Sums;
 use super::{draw, tree};
 use crate::ImportError;
+use crate::amounts::decimal;
 use crate::model::legend::Entry;
 use crate::model::lineage::Lineage;
-use crate::read::gis::write::Spool;
+use crate::read::gis::write::{Keyed, Spool};
 use api::Answer;
 use pieces::{Facts, File};
 use rayon::prelude::*;
+use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -50,7 +54,7 @@ impl Country {
             && !detail.needs_the_whole()
     }
 
-    /// For a file that [is one](Self::is_one).
+    /// For a file that [is one](Self::is_one), in any detail.
     pub fn new(mut file: Vec<u8>, detail: Detail) -> Result<Self, ImportError> {
         file.drain(..start::split(&file).0.len());
         let own = File::open(&file).and_then(|own| own.ensure_whole().map(|()| own)).map_err(fault)?;
@@ -65,15 +69,51 @@ impl Country {
         self.file
     }
 
-    /// The whole, for a plan that cannot be [laid](Self::lay).
-    pub fn atlas(&self) -> Result<Atlas, ImportError> {
+    /// The whole, for a plan that cannot be [laid](Self::lay). `numbered` stand for the answer's own edges.
+    pub fn whole(&self, answer: &Answer, numbered: Option<&[u32]>) -> Result<Plan, ImportError> {
         let instance = Instance::read(&self.file).map_err(fault)?;
+        let listed = numbered.map(|edges| {
+            let listed = |(from, to, cost)| Some((from, to, decimal(&cost)?));
+            Answer { edges: instance.stated_edges(edges).into_iter().map(listed).collect(), ..answer.clone() }
+        });
         let atlas = Atlas::new(&self.file, instance.into());
-        atlas.check(&self.detail).map(|()| atlas.in_detail(self.detail.clone()))
+        atlas.check(&self.detail)?;
+        Ok(atlas.in_detail(self.detail.clone()).plan_of_its_job(listed.as_ref().unwrap_or(answer)))
     }
 
-    /// `None` for a plan that only the whole can tell: one with no exchange, with rings or forced routes, or with nothing dug.
+    /// The answer's plan as a [`Pyramid`](super::Pyramid).
+    pub fn pyramid(&self, answer: &Answer, numbered: Option<&[u32]>) -> Result<Vec<u8>, ImportError> {
+        let builder = Builder::new(&File::open(&self.file).map_err(fault)?);
+        let add =
+            |[cables, sites]: [Keyed; 2]| builder.add(cables.rows).and_then(|()| builder.add(sites.rows));
+        let plan = match self.lay_answer(answer, numbered) {
+            Some(laying) => laying.hand_over(
+                answer,
+                draw::layers(true, Vec::new(), Vec::new()),
+                |_, rows| add(rows),
+                &|_| (),
+            )?,
+            None => self.whole(answer, numbered)?,
+        };
+        builder.finish_plan(plan).map_err(fault)
+    }
+
+    /// The same of its sites alone, which takes no tree and no legend.
+    pub fn pyramid_of_sites(file: &[u8]) -> Result<Vec<u8>, ImportError> {
+        Builder::of_sites(&File::open(start::split(file).1).map_err(fault)?).map_err(fault)
+    }
+
+    pub fn lay_answer(&self, answer: &Answer, numbered: Option<&[u32]>) -> Option<Laying<'_>> {
+        self.lay_edges(numbered.map(Edges::Numbered).or(answer.edges.as_deref().map(Edges::Listed))?)
+    }
+
+    /// `None` for a plan that only the whole can tell: one with no exchange, with phases, rings or forced routes, or with nothing dug.
     pub fn lay(&self, edges: &[api::Edge]) -> Option<Laying<'_>> {
+        self.lay_edges(Edges::Listed(edges))
+    }
+
+    fn lay_edges(&self, edges: Edges) -> Option<Laying<'_>> {
+        (!self.detail.needs_the_whole()).then_some(())?;
         let (file, mut entries, mut tips) = (File::open(&self.file).ok()?, Vec::new(), Vec::new());
         for legend in [file.head().ok()?, file.legend(file.pieces()).ok()?] {
             let lines = Vec::from_iter(legend.lines());
@@ -102,22 +142,41 @@ impl Laying<'_> {
     /// `progress` is told the share that is done.
     pub fn draw(self, answer: &Answer, progress: &(dyn Fn(f64) + Sync)) -> Result<Plan<Spool>, ImportError> {
         let spools = draw::layers(true, Vec::new(), Vec::new()).map(Spool::new);
-        let extras = Mutex::<Extras>::default();
-        let cost = self.draw_districts(&spools, &extras, progress)?;
+        let add = |spools: &[Spool; 2], [cables, sites]: [Keyed; 2]| {
+            spools[0].add(cables).and_then(|()| spools[1].add(sites))
+        };
+        self.hand_over(answer, spools, add, progress)
+    }
+
+    /// The same with no cables and no sites, for its bill and its notes.
+    pub fn sum_up(self, answer: &Answer, progress: &(dyn Fn(f64) + Sync)) -> Result<Plan, ImportError> {
+        self.hand_over(answer, draw::layers(true, Vec::new(), Vec::new()), |_, _| Ok(()), progress)
+    }
+
+    /// `keep` is given each district's cables and sites.
+    fn hand_over<T: Sync>(
+        self,
+        answer: &Answer,
+        layers: [T; 2],
+        keep: impl Fn(&[T; 2], [Keyed; 2]) -> io::Result<()> + Sync,
+        progress: &(dyn Fn(f64) + Sync),
+    ) -> Result<Plan<T>, ImportError> {
+        let totals = Mutex::default();
+        let cost = self.draw_districts(&|rows| keep(&layers, rows), &totals, progress)?;
         if answer.cost.as_ref().and_then(|own| Amount::parse(own.as_str())).as_ref() != Some(&cost) {
             return Err(ImportError(format!("its edges cost {cost}, which is not what it says")));
         }
         let Self { division: Division { laid, .. }, frame, .. } = { self };
         let tree = tree::write(laid.into_par_iter().map(|edge| edge as usize + 1).collect());
-        let extras = extras.into_inner().unwrap_or_else(PoisonError::into_inner);
-        Ok(frame.sum_up(frame.head(answer, true, Some(tree)), spools, extras, None))
+        let totals = totals.into_inner().unwrap_or_else(PoisonError::into_inner);
+        Ok(frame.sum_up(frame.head(answer, true, Some(tree)), layers, totals, None))
     }
 
     /// Threads take the pieces along their curve, and whoever brings a district its last share draws it. So few are open at once.
     fn draw_districts(
         &self,
-        [cables, sites]: &[Spool; 2],
-        extras: &Mutex<Extras>,
+        keep: &(dyn Fn([Keyed; 2]) -> io::Result<()> + Sync),
+        totals: &Mutex<(Sums, Extras)>,
         progress: &(dyn Fn(f64) + Sync),
     ) -> Result<Amount, ImportError> {
         let Self { file, division, frame, tips } = self;
@@ -142,13 +201,15 @@ impl Laying<'_> {
                 let draw = |(number, district): (u16, District)| {
                     let drawn = district.draw(number, &file.manifest.facts, division, (frame, tips))?;
                     drawn.rows.firsts.is_sorted().then_some(()).ok_or_else(damaged)?;
-                    cables.add(&drawn.rows.firsts, &drawn.rows.cables).map_err(fault)?;
-                    sites.add(&drawn.entries, &drawn.rows.sites).map_err(fault)?;
-                    extras
-                        .lock()
-                        .unwrap_or_else(PoisonError::into_inner)
-                        .equipment
-                        .extend(drawn.rows.extras.equipment);
+                    let rows = [
+                        Keyed { keys: &drawn.rows.firsts, rows: &drawn.rows.cables },
+                        Keyed { keys: &drawn.entries, rows: &drawn.rows.sites },
+                    ];
+                    let own = keep(rows).map(|()| frame.sums(rows)).map_err(fault)?;
+                    let mut totals = totals.lock().unwrap_or_else(PoisonError::into_inner);
+                    totals.0.merge(own);
+                    totals.1.equipment.extend(drawn.rows.extras.equipment);
+                    drop(totals);
                     progress((done.fetch_add(1, Relaxed) + 1) as f64 / order.len() as f64);
                     Ok(drawn.cost)
                 };

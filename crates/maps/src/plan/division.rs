@@ -16,6 +16,14 @@ const NONE: u32 = u32::MAX;
 /// The district of a vertex that no site is joined to.
 pub const NOWHERE: u16 = u16::MAX;
 
+/// An answer's edges.
+#[derive(Clone, Copy)]
+pub enum Edges<'a> {
+    Listed(&'a [api::Edge]),
+    /// By their places in the file, from 0.
+    Numbered(&'a [u32]),
+}
+
 pub struct Division {
     /// Of each vertex.
     pub districts: Vec<u16>,
@@ -43,11 +51,11 @@ fn all_pieces(file: &File) -> impl IndexedParallelIterator<Item = usize> {
 
 impl Division {
     /// `None` unless the file has exchanges and no rings, and these are edges of it that dig along some road.
-    pub fn of(file: &File, answer: &[api::Edge], has_fees: bool) -> Option<Self> {
+    pub fn of(file: &File, answer: Edges, has_fees: bool) -> Option<Self> {
         let count = file.manifest.facts.vertices as usize;
         let is_group = filled(count, |_| AtomicBool::new(false));
         let sites = all_pieces(file).map(|piece| {
-            let sites = file.graph(piece).ok()?.sites;
+            let sites = file.sites(piece).ok()?;
             sites.iter().for_each(|site| is_group[site.vertex as usize].store(site.is_group, Relaxed));
             let own = |site: &pieces::Site| {
                 (!site.is_protected).then_some((site.vertex, site.demand == Some(Demand::Root)))
@@ -58,7 +66,7 @@ impl Division {
         sites.iter().flatten().find(|(_, is_root)| *is_root)?;
 
         let (lookup, sets) =
-            (Lookup::of(answer, file), Sets(filled(count, |own| AtomicU32::new(own as u32))));
+            (Finder::of(answer, file)?, Sets(filled(count, |own| AtomicU32::new(own as u32))));
         let leaves_a_site = |edge: &Edge| is_group[edge.ends[0] as usize].load(Relaxed);
         all_pieces(file).try_for_each(|piece| {
             let edges = file.graph(piece).ok()?.edges;
@@ -137,6 +145,47 @@ impl Places {
 }
 
 /// Finds the answer's edges among the file's, as those go by.
+enum Finder<'a> {
+    Listed(Lookup<'a>),
+    /// With whether each edge is among them.
+    Numbered(&'a [u32], Vec<bool>),
+}
+
+impl<'a> Finder<'a> {
+    fn of(answer: Edges<'a>, file: &File) -> Option<Self> {
+        Some(match answer {
+            Edges::Listed(edges) => Self::Listed(Lookup::of(edges, file)),
+            Edges::Numbered(edges) => {
+                let mut are_laid = vec![false; file.manifest.total(|piece| piece.edges) as usize];
+                let is_new = |&edge: &u32| {
+                    are_laid.get_mut(edge as usize).is_some_and(|own| !std::mem::replace(own, true))
+                };
+                edges.iter().all(is_new).then_some(Self::Numbered(edges, are_laid))?
+            }
+        })
+    }
+
+    /// Whether the answer has one like it.
+    fn offer(&self, edge: &Edge) -> bool {
+        match self {
+            Self::Listed(lookup) => lookup.offer(edge),
+            Self::Numbered(_, are_laid) => are_laid[edge.number as usize],
+        }
+    }
+
+    /// In order. `None` if one is missing, as the second of two that are alike is.
+    fn into_edges(self) -> Option<Vec<u32>> {
+        let mut edges = match self {
+            Self::Listed(Lookup { found, .. }) => {
+                filled(found.len(), |place| found[place].load(Relaxed) as u32)
+            }
+            Self::Numbered(edges, _) => edges.into(),
+        };
+        edges.par_sort_unstable();
+        (edges.last() != Some(&NONE)).then_some(edges)
+    }
+}
+
 struct Lookup<'a> {
     answer: &'a [api::Edge],
     scale: Scale,
@@ -158,7 +207,6 @@ impl<'a> Lookup<'a> {
         Self { answer, scale, firsts, nexts, found: filled(answer.len(), |_| AtomicU64::new(u64::MAX)) }
     }
 
-    /// Whether the answer has one like it.
     fn offer(&self, edge: &Edge) -> bool {
         let [a, b] = edge.ends.map(|end| end + 1);
         let some = |place: u32| (place != NONE).then_some(place as usize);
@@ -170,13 +218,6 @@ impl<'a> Lookup<'a> {
         let found = std::iter::successors(first, |&place| some(self.nexts[place])).find(fits);
         let rank = u64::from(edge.length) << 32 | u64::from(edge.number);
         found.map(|place| self.found[place].fetch_min(rank, Relaxed)).is_some()
-    }
-
-    /// In order. `None` if one is missing, as the second of two that are alike is.
-    fn into_edges(self) -> Option<Vec<u32>> {
-        let mut edges = filled(self.found.len(), |place| self.found[place].load(Relaxed) as u32);
-        edges.par_sort_unstable();
-        (edges.last() != Some(&NONE)).then_some(edges)
     }
 }
 

@@ -1,25 +1,19 @@
 //! Draws an answer's plan.
 
 use super::atlas::{Atlas, Laid};
-use super::bid::Bid;
-use super::bill::{self, Bill};
+use super::bill;
 use super::columns::{CABLE_COLUMNS, ROUTE_COLUMNS, SITE_COLUMNS, TOWN_COLUMNS, with_all};
 use super::detail::Detail;
-use super::items::amount;
 use super::layers::Plan;
-use super::outliers::{self, Outliers};
-use super::rows::{Extras, Rows};
-use super::{equipment, private, seal, tree};
+use super::rows::Rows;
+use super::{equipment, tree};
+use crate::ImportError;
 use crate::error::quote;
 use crate::hashing::HashSet;
-use crate::price::row::{CROSSES, DROP, LINK};
 use crate::read::gis::unused_duct::{self, UNUSED_DUCT};
-use crate::read::gis::write::Layer;
-use crate::read::gis::write::{Row, Table};
+use crate::read::gis::write::{Keyed, Layer, Row};
 use crate::read::gis::{Fields, Shape};
-use crate::read::report::{Finding, report_layer};
 use crate::read::site::Site;
-use crate::{ImportError, earth};
 use api::Answer;
 use rayon::prelude::*;
 
@@ -31,19 +25,6 @@ pub fn status(vertex: Option<u32>, forgone: Option<&HashSet<u32>>) -> &'static s
         (Some(vertex), Some(forgone)) if forgone.contains(&vertex) => bill::DOES_NOT_PAY,
         _ => bill::SERVED,
     }
-}
-
-/// The import marked each drop that would cross. These are the ones that are laid.
-fn laid_crossings(cables: &[Row]) -> Vec<Finding> {
-    let finding = |Row { polyline, fields }: &Row| {
-        let what = fields.text(&[CROSSES]).filter(|_| fields.text(&["status"]).as_deref() == Some("new"))?;
-        // A road may have an attribute of that name too.
-        [DROP, LINK].contains(&&*bill::class(fields)).then_some(())?;
-        let (kind, feature) = ("laid_across".into(), "a drop of this plan".into());
-        let at = earth::to_centimetres(earth::between([*polyline.first()?, *polyline.last()?], 0.5));
-        Some(Finding { kind, feature, detail: format!("it crosses a {what}"), at: Some(at) })
-    };
-    cables.par_iter().filter_map(finding).collect()
 }
 
 pub fn layers(is_of_roads: bool, cables: Vec<Row>, sites: Vec<Row>) -> [Layer; 2] {
@@ -162,68 +143,9 @@ impl Atlas {
         }
         head.set(UNUSED_DUCT, duct);
         let layers = layers(self.is_of_roads(), cables, sites);
-        self.sum_up(head, layers, extras, forgone.err())
-    }
-
-    /// `lack` is why there is no tree.
-    pub(super) fn sum_up<T: Table>(
-        &self,
-        mut head: Fields,
-        [cables, sites]: [T; 2],
-        Extras { mut equipment, mut notes }: Extras,
-        lack: Option<api::Status>,
-    ) -> Plan<T> {
-        let mut bill = Bill::of(&[], &[], lack.map(|status| status.to_string()));
-        let (mut terms, mut outliers, mut crossings) =
-            (seal::Digest::default(), Outliers::default(), Vec::new());
-        let (reach, Detail { equipment: catalogue, outlook, .. }) =
-            (self.detail.optical_reach(), &self.detail);
-        let (mut bid, mut private_ways) = (Bid::new(catalogue.as_ref(), outlook), Vec::new());
-        sites.each(&mut |rows| {
-            terms.add_terms(rows, self.is_geographic);
-            outliers.add(rows, reach);
-            bill.add_rows_of_sites(rows);
-            bid.add_sites(rows);
-        });
-        head.set("terms", terms.finish() + self.price.as_deref().unwrap_or_default());
-        cables.each(&mut |rows| {
-            crossings.extend(laid_crossings(rows));
-            bill.add_rows_of_cables(rows);
-            bid.add_cables(rows);
-            private_ways.extend(private::among(rows));
-        });
-        // So that they come in one order, however the plan was parted.
-        equipment.par_sort_by_cached_key(|row| row.fields.text(&["exchange"]));
-        bid.add_equipment(&equipment);
-        bill.bid = bid;
-        let (private_ways, of_private_ways) = private::findings(&private_ways);
-        notes.extend(of_private_ways);
-        let ban = |polyline: &Vec<earth::Position>| {
-            let at = polyline.first_chunk().map(|&leg| earth::to_centimetres(earth::between(leg, 0.5)));
-            Finding { kind: "banned".into(), feature: "this route".into(), detail: "it is banned".into(), at }
-        };
-        let banned = Vec::from_iter(self.banned.iter().map(ban));
-        let count = format!(
-            "Drops of this plan that cross a river, a railway or a forbidden road: {}.",
-            crossings.len()
-        );
-        let (outliers, report) =
-            (outliers.findings(reach), crossings.iter().chain(&banned).chain(&private_ways));
-        notes.extend(reach.filter(|_| lack.is_none()).map(|reach| outliers::count_beyond(&outliers, reach)));
-        notes
-            .extend((!crossings.is_empty()).then_some(count).into_iter().chain(self.notes().iter().cloned()));
-        bill.cost_at_a_price = self.price.as_ref().and(amount(&head, "cost"));
-        notes.extend(catalogue.as_ref().map(|_| equipment::NOTE.into()));
-        notes.extend(outlook.note(bill.has_revenues()));
-        Plan {
-            equipment: catalogue.as_ref().map(|_| equipment::layer(equipment)),
-            head,
-            is_geographic: self.is_geographic,
-            notes,
-            bill,
-            cables,
-            sites,
-            report: report_layer(report.chain(&outliers).chain(&self.findings)),
-        }
+        let keys = Vec::from_iter(0..layers[0].rows.len().max(layers[1].rows.len()) as u32);
+        let sums =
+            self.sums(layers.each_ref().map(|Layer { rows, .. }| Keyed { keys: &keys[..rows.len()], rows }));
+        self.sum_up(head, layers, (sums, extras), forgone.err())
     }
 }

@@ -1,19 +1,14 @@
-//! Metres and their cost, and sums of them that are the same on any number of threads.
+//! Metres and their cost, and sums of them that are the same in any order.
 
 use crate::read::gis::Fields;
 use steiner::format::Amount;
+
+const STEPS_PER_METRE: f64 = 1e4;
 
 #[derive(Clone, Default)]
 pub struct Item {
     pub metres: f64,
     pub cost: Amount,
-}
-
-/// What one thread has added up. Costs are exact, but a sum of floats rests on their order, so the metres are only listed.
-#[derive(Default)]
-pub struct Subtotal {
-    metres: Vec<f64>,
-    cost: Amount,
 }
 
 impl Item {
@@ -28,16 +23,10 @@ impl Item {
         self.cost += &other.cost;
     }
 
-    pub fn add_all(&mut self, others: &Subtotal) {
-        others.metres.iter().for_each(|metres| self.metres += metres);
-        self.cost += &others.cost;
-    }
-}
-
-impl Subtotal {
-    pub fn add(&mut self, item: &Item) {
-        self.metres.push(item.metres);
-        self.cost += &item.cost;
+    /// A sum of floats rests on their order. Rows have whole centimetres, so rounding each sum makes it exact.
+    pub fn add_rounded(&mut self, other: &Self) {
+        self.add(other);
+        self.metres = (self.metres * STEPS_PER_METRE).round() / STEPS_PER_METRE;
     }
 }
 

@@ -3,12 +3,14 @@
 use super::bill::Bill;
 use super::drawing::Drawing;
 use super::figures::Figures;
-use super::seal;
+use super::seal::{self, Digest};
+use crate::earth::Position;
 use crate::read::gis::write::Layer;
-use crate::read::gis::write::{self, Row, Spool, Table};
+use crate::read::gis::write::{self, Row, Spool, Table, Types};
 use crate::read::gis::{Fields, OF_ROAD};
 use rayon::prelude::*;
 use std::io::{self, Write};
+use std::sync::{Mutex, PoisonError};
 
 /// A country's has its rows in a [`Spool`].
 pub struct Plan<T = Layer> {
@@ -50,7 +52,7 @@ impl<T: Table> Plan<T> {
         self.head.clone().with(seal::SEAL, seal::of(&self.head, layers))
     }
 
-    fn geojson(&self, head: Fields, layers: &[&dyn Table], out: impl Write) -> io::Result<()> {
+    pub(super) fn geojson(&self, head: Fields, layers: &[&dyn Table], out: impl Write) -> io::Result<()> {
         let bill: Vec<_> = self.bill.layer().rows.into_iter().map(|row| row.fields).collect();
         write::geojson(
             &head.with("geographic", self.is_geographic).with("notes", &self.notes).with("bill", bill),
@@ -75,8 +77,8 @@ impl<T: Table> Plan<T> {
     }
 
     /// Its head and its notes, as a table.
-    fn about(&self) -> Layer {
-        let head = self.sealed(&[&self.cables, &self.sites]);
+    fn about(&self, seal: &str) -> Layer {
+        let head = self.head.clone().with(seal::SEAL, seal);
         let facts = head.iter().map(|(name, value)| (name, Fields::plain(value)));
         let facts = facts.chain(self.notes.iter().map(|note| ("note", note.clone())));
         let rows =
@@ -85,9 +87,52 @@ impl<T: Table> Plan<T> {
     }
 
     pub fn write_geopackage(&self, out: impl Write + io::Seek) -> io::Result<()> {
+        let digest = Mutex::new(Digest::with_room_for(&[&self.cables, &self.sites]));
+        let digest = || digest.lock().unwrap_or_else(PoisonError::into_inner);
+        // A country's rows are unpacked only once: they are sealed as they pass, and the seal is in the last table.
+        let sealing = |layer: &dyn Table, work: Work| {
+            layer.try_each(&mut |rows| {
+                rayon::in_place_scope(|scope| {
+                    scope.spawn(|_| digest().seal(rows));
+                    work(rows)
+                })
+            })
+        };
+        let sealed = |_: &dyn Table, work: Work| {
+            work(&self.about(&std::mem::take(&mut *digest()).with_head(&self.head)).rows)
+        };
+        let (cables, sites, about) =
+            (Tap(&self.cables, &sealing), Tap(&self.sites, &sealing), self.about(""));
         let layers: [&dyn Table; _] =
-            [&self.cables, &self.sites, &self.report, &self.bill.layer(), &self.about()];
+            [&cables, &sites, &self.report, &self.bill.layer(), &Tap(&about, &sealed)];
         write::geopackage(&self.with_equipment(&layers), self.is_geographic, out)
+    }
+}
+
+type Work<'a> = &'a mut dyn FnMut(&[Row]) -> io::Result<()>;
+
+/// A table whose rows come by way of a function.
+struct Tap<'a>(&'a dyn Table, &'a (dyn Fn(&dyn Table, Work) -> io::Result<()> + Sync));
+
+impl Table for Tap<'_> {
+    fn outline(&self) -> &Layer {
+        self.0.outline()
+    }
+
+    fn count(&self) -> usize {
+        self.0.count()
+    }
+
+    fn bounds(&self) -> Option<[Position; 2]> {
+        self.0.bounds()
+    }
+
+    fn types(&self) -> Types {
+        self.0.types()
+    }
+
+    fn try_each(&self, work: Work) -> io::Result<()> {
+        self.1(self.0, work)
     }
 }
 
@@ -98,7 +143,8 @@ impl Plan {
 
     /// The same layers, in one archive.
     pub fn write_shapefiles(&self, out: impl Write + io::Seek) -> io::Result<()> {
-        let layers = [&self.cables, &self.sites, &self.report, &self.bill.layer(), &self.about()];
+        let about = self.about(&seal::of(&self.head, &[&self.cables, &self.sites]));
+        let layers = [&self.cables, &self.sites, &self.report, &self.bill.layer(), &about];
         write::shapefiles(&Vec::from_iter(layers.into_iter().chain(&self.equipment)), self.is_geographic, out)
     }
 

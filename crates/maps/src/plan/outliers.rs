@@ -4,17 +4,17 @@ use super::bill;
 use super::items::amount;
 use crate::amounts::float;
 use crate::earth::Position;
-use crate::read::gis::write::Row;
+use crate::read::gis::write::{Keyed, Row};
 use crate::read::report::Finding;
 use rayon::prelude::*;
 
 const MOST_LISTED: usize = 10;
 const BEYOND_REACH: &str = "beyond_optical_reach";
 
-/// A measure, the site's name in a report, and its place.
-type Ranked = (f64, String, Option<Position>);
+/// A measure, the site's name in a report, its place and its key.
+type Ranked = (f64, String, Option<Position>, u32);
 
-/// Of the sites so far. Each list is in order within each slab.
+/// Of some sites.
 #[derive(Default)]
 pub struct Outliers {
     dearest: Vec<Ranked>,
@@ -23,21 +23,26 @@ pub struct Outliers {
 
 impl Outliers {
     /// `reach` is in metres of route.
-    pub fn add(&mut self, sites: &[Row], reach: Option<f64>) {
+    pub fn of(sites: Keyed, reach: Option<f64>) -> Self {
         let cost = |site: &Row| {
             let premises = Some(bill::premises(&site.fields)).filter(|&premises| premises > 0)?;
             Some(float(&amount(&site.fields, "cost_share")?) / premises as f64)
         };
-        self.dearest.extend(worst(sites, cost, None));
-        self.farthest.extend(worst(sites, |site| site.fields.cell("route_metres")?.parse().ok(), reach));
+        let route = |site: &Row| site.fields.cell("route_metres")?.parse().ok();
+        Self { dearest: worst(sites, cost, None), farthest: worst(sites, route, reach) }
+    }
+
+    pub fn merge(&mut self, mut other: Self) {
+        self.dearest.append(&mut other.dearest);
+        self.farthest.append(&mut other.farthest);
     }
 
     /// The worst first, in each kind.
     pub fn findings(mut self, reach: Option<f64>) -> Vec<Finding> {
-        [&mut self.dearest, &mut self.farthest]
-            .into_iter()
-            .for_each(|all| all.par_sort_by(|one, other| other.0.total_cmp(&one.0)));
-        let finding = |kind: &str, (_, feature, at): &Ranked, detail| Finding {
+        [&mut self.dearest, &mut self.farthest].into_iter().for_each(|all| {
+            all.par_sort_by(|one, other| other.0.total_cmp(&one.0).then(one.3.cmp(&other.3)))
+        });
+        let finding = |kind: &str, (_, feature, at, _): &Ranked, detail| Finding {
             kind: kind.into(),
             feature: feature.clone(),
             detail,
@@ -55,19 +60,17 @@ impl Outliers {
 }
 
 /// The first few, and all that are over the limit.
-fn worst(
-    sites: &[Row],
-    measure: fn(&Row) -> Option<f64>,
-    limit: Option<f64>,
-) -> impl Iterator<Item = Ranked> {
-    let all = sites.par_iter().filter_map(|site| Some((measure(site).filter(|&value| value > 0.0)?, site)));
+fn worst(sites: Keyed, measure: fn(&Row) -> Option<f64>, limit: Option<f64>) -> Vec<Ranked> {
+    let all = sites
+        .par_iter()
+        .filter_map(|(key, site)| Some((measure(site).filter(|&value| value > 0.0)?, site, key)));
     let mut all = Vec::from_par_iter(all);
     all.par_sort_by(|one, other| other.0.total_cmp(&one.0));
     let over = all.partition_point(|site| limit.is_some_and(|limit| site.0 > limit));
-    all.into_iter().take(over.max(MOST_LISTED)).map(|(value, site)| {
+    Vec::from_iter(all.into_iter().take(over.max(MOST_LISTED)).map(|(value, site, key)| {
         let id = site.fields.text(&["site", "town"]).unwrap_or_default();
-        (value, format!("site {id}"), site.polyline.first().copied())
-    })
+        (value, format!("site {id}"), site.polyline.first().copied(), key)
+    }))
 }
 
 /// For the plan's notes.

@@ -4,7 +4,7 @@ use super::items::Item;
 use crate::earth::Position;
 use crate::hashing::HashMap;
 use crate::read::gis::Fields;
-use crate::read::gis::write::Row;
+use crate::read::gis::write::{Keyed, Row};
 use crate::read::report::Finding;
 use rayon::prelude::*;
 use std::cmp::Reverse;
@@ -28,7 +28,8 @@ pub struct Cable {
     at: Option<Position>,
 }
 
-pub fn among(cables: &[Row]) -> Vec<Cable> {
+/// Each with its key.
+pub fn among(cables: Keyed) -> Vec<(u32, Cable)> {
     let cable = |Row { polyline, fields }: &Row| Cable {
         ends: ["from", "to"].map(|end| fields.text(&[end])),
         premises: fields.cell("premises_beyond").and_then(|own| own.parse().ok()).unwrap_or(0),
@@ -36,7 +37,8 @@ pub fn among(cables: &[Row]) -> Vec<Cable> {
         name: fields.text(&["name"]),
         at: polyline.first().copied(),
     };
-    cables.par_iter().filter(|own| own.fields.flag(PRIVATE) == Some(true)).map(cable).collect()
+    let private = cables.par_iter().filter(|(_, own)| own.fields.flag(PRIVATE) == Some(true));
+    private.map(|(key, own)| (key, cable(own))).collect()
 }
 
 /// One for each piece that hangs together, with the most premises first, and a note of them all.

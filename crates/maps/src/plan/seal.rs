@@ -20,8 +20,8 @@ pub fn facts() -> Vec<&'static str> {
 
 /// It is the same in every format, and in any order of the rows. A row with no place is never read back.
 pub fn of(head: &Fields, layers: &[&dyn Table]) -> String {
-    let mut digest = Digest(Vec::with_capacity(layers.iter().map(|layer| layer.count()).sum::<usize>() + 1));
-    layers.iter().for_each(|layer| layer.each(&mut |rows| digest.add_rows(rows, figures)));
+    let mut digest = Digest::with_room_for(layers);
+    layers.iter().for_each(|layer| layer.each(&mut |rows| digest.seal(rows)));
     digest.with_head(head)
 }
 
@@ -53,6 +53,18 @@ fn figures(Row { polyline, fields }: &Row) -> String {
 pub struct Digest(Vec<[u8; 32]>);
 
 impl Digest {
+    pub fn with_room_for(layers: &[&dyn Table]) -> Self {
+        Self(Vec::with_capacity(layers.iter().map(|layer| layer.count()).sum::<usize>() + 1))
+    }
+
+    pub fn merge(&mut self, mut other: Self) {
+        self.0.append(&mut other.0);
+    }
+
+    pub fn seal(&mut self, rows: &[Row]) {
+        self.add_rows(rows, figures);
+    }
+
     fn add(&mut self, lines: impl ParallelIterator<Item = String>) {
         self.0.par_extend(lines.map(|line| *blake3::hash(line.as_bytes()).as_bytes()));
     }
@@ -71,7 +83,7 @@ impl Digest {
         self.add(rows.par_iter().filter(|row| !row.polyline.is_empty()).map(line));
     }
 
-    fn with_head(mut self, head: &Fields) -> String {
+    pub fn with_head(mut self, head: &Fields) -> String {
         self.add([SEALED.map(|name| head.text(&[name]).unwrap_or_default()).join("\n")].into_par_iter());
         self.finish()
     }

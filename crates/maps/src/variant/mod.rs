@@ -94,7 +94,18 @@ impl Change {
         names: [&str; 2],
         budget: &Budget,
     ) -> Result<Variant<Vec<u8>>, ImportError> {
-        self.written(file, instance, names, budget, |draft, name| draft.bytes(name, Some(Form::of(file))))
+        self.apply_in_form(file, instance, names, Form::of(file), budget)
+    }
+
+    pub fn apply_in_form(
+        &self,
+        file: &[u8],
+        instance: &Instance,
+        names: [&str; 2],
+        form: Form,
+        budget: &Budget,
+    ) -> Result<Variant<Vec<u8>>, ImportError> {
+        self.written(file, instance, names, budget, |draft, name| draft.bytes(name, Some(form)))
     }
 
     fn written<F>(
@@ -303,13 +314,15 @@ impl<F: AsRef<[u8]>> Variant<F> {
         };
         Ok(start::write(ends.into_iter()))
     }
-}
 
-impl Variant {
     /// Puts that in front of it.
-    pub fn start_from(&mut self, plan: &Drawing, edges: &[api::Edge]) -> Result<(), ImportError> {
-        let start = self.start(plan, edges)?;
-        self.imported.file.insert_str(0, &String::from_utf8_lossy(&start));
+    pub fn start_from(&mut self, plan: &Drawing, edges: &[api::Edge]) -> Result<(), ImportError>
+    where
+        F: Into<Vec<u8>> + TryFrom<Vec<u8>> + Default,
+    {
+        let mut all = self.start(plan, edges)?;
+        all.append(&mut std::mem::take(&mut self.imported.file).into());
+        self.imported.file = all.try_into().ok().expect("a start is text");
         Ok(())
     }
 }

@@ -36,6 +36,7 @@ mod progress;
 mod properties;
 mod protection;
 mod published;
+mod pyramids;
 mod questions;
 mod readers;
 mod redrawn;

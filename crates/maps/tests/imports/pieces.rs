@@ -33,7 +33,7 @@ fn county(seed: u64, has_revenues: bool) -> Town {
     Town { roads, sites: layer((0..45).map(site)), ..Town::default() }
 }
 
-fn counties() -> Vec<Town> {
+pub fn counties() -> Vec<Town> {
     let duct = Some(lines(&[&[[0.0, 0.0], [100.0, 7.0], [200.0, 0.0], [300.0, 7.0], [400.0, 0.0]]]));
     vec![
         county(1, false),
@@ -45,7 +45,7 @@ fn counties() -> Vec<Town> {
     ]
 }
 
-fn written(import: &gridwise_maps::Import, form: Form) -> Vec<u8> {
+pub fn written(import: &gridwise_maps::Import, form: Form) -> Vec<u8> {
     let mut file = Vec::new();
     import.prepare(&Budget::unlimited()).unwrap().file.write(Some(form), &mut file).unwrap();
     assert_eq!(Form::of(&file), form);

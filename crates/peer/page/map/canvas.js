@@ -30,8 +30,14 @@ async function paint(tile, signal) {
   }
 }
 
-addProtocol("plan", ({ url }, { signal }) => {
-  const next = () => paint(url.split("/").slice(-3).map(Number), signal);
+/** That of the tiles that are shown. */
+export const tileZoom = (map) => Math.max(0, Math.round(map.getZoom() + 1));
+
+addProtocol("plan", async ({ url }, { signal }) => {
+  const tile = url.split("/").slice(-3).map(Number);
+  // A country's are fetched side by side.
+  await ask("prepare", tile);
+  const next = () => paint(tile, signal);
   queue = queue.then(next, next);
   return queue;
 });

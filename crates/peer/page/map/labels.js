@@ -4,6 +4,7 @@ import { ask } from "../background.js";
 import { element } from "../dom.js";
 import { boxOf, unflatten } from "../mercator.js";
 import { Marker } from "../vendor/maplibre-gl.mjs";
+import { tileZoom } from "./canvas.js";
 
 const MOST_LABELS = 40;
 /** In pixels: the room that one name keeps clear. */
@@ -19,7 +20,7 @@ export function clearLabels() {
 /** `locate` takes a place of the map to the plan's plane. */
 export async function showLabels(map, locate) {
   const [own, view] = [++turn, map.getBounds()];
-  const names = await ask("names", boxOf([view.getSouthWest(), view.getNorthEast()].map(locate)));
+  const names = await ask("names", boxOf([view.getSouthWest(), view.getNorthEast()].map(locate)), tileZoom(map));
   if (own !== turn) return;
   clearLabels();
   const taken = [];

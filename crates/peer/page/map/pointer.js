@@ -5,7 +5,7 @@ import { element, find, write } from "../dom.js";
 import { describe, figures } from "../features.js";
 import { unflatten } from "../mercator.js";
 import { Popup } from "../vendor/maplibre-gl.mjs";
-import { NOTHING } from "./canvas.js";
+import { NOTHING, tileZoom } from "./canvas.js";
 
 /** How near the pointer must come. */
 const HOVER_PIXELS = 7;
@@ -55,7 +55,7 @@ export function hideTooltip() {
 
 /** `locate` takes a place of the map to the plan's plane. */
 export function followPointer(map, locate) {
-  const pick = ({ lngLat }) => ask("pick", locate(lngLat), HOVER_PIXELS / WORLD_PIXELS / 2 ** map.getZoom());
+  const pick = ({ lngLat }) => ask("pick", locate(lngLat), HOVER_PIXELS / WORLD_PIXELS / 2 ** map.getZoom(), tileZoom(map));
   let isAsking = false;
   async function hover() {
     if (isAsking || !pointer) return;

@@ -6,7 +6,7 @@ import { number } from "../format.js";
 import { visitSite } from "./view.js";
 
 const [form, field, list] = [find("#search"), find("#search input"), find("#matches")];
-let turn = 0;
+let [turn, asking] = [0, null];
 
 export function closeSearch() {
   turn++;
@@ -26,7 +26,11 @@ function match(site) {
 
 async function search() {
   const own = ++turn;
-  const { sites, count } = await ask("search", field.value);
+  // A country's takes a moment, and only the last that was typed is wanted.
+  await asking;
+  if (own !== turn) return [];
+  asking = ask("search", field.value);
+  const { sites, count } = await asking;
   if (own !== turn) return [];
   const rest = count > sites.length ? `and ${number(count - sites.length)} more` : count === 0 && "No site has that id or name";
   list.replaceChildren(...sites.map(match), ...(rest && field.value.trim() ? [element("small", {}, rest)] : []));

@@ -60,6 +60,7 @@ export async function showPlan(head) {
   write(find("#map-notes"), [summarise(plan), ...plan.notes].join(" "));
   write(find("#no-map"), map ? "" : NO_WEBGL);
   if (map && isFirst) showGround();
+  else if (isPlaced && plan.source) showLabels(map, locate);
 }
 
 /** Shows the `plan`, `roads`, `changes` or `findings` that were last loaded. With no `head`, it takes them away. */

@@ -6,8 +6,19 @@ const BOLD = ["added", "dropped", "exchange", "cabinet"];
 const MARGIN = 8;
 /** The time to draw one path grows faster than its length. */
 const SHAPES_A_PATH = 32;
+/** A smaller dot looks the same as a square, which is far quicker. */
+const LEAST_ROUND = 1.2;
 
 const clamp = (least, value, most) => Math.max(least, Math.min(most, value));
+
+/** A country's tile has one dot and one stub for each two pixels, which must fill them. */
+const THINNED = { radius: 0.9, width: 0.9 };
+
+/** All that can show in a tile. */
+export function boxOfTile([zoom, column, row]) {
+  const [side, margin] = [2 ** -zoom, MARGIN / 180];
+  return [column - margin, row - margin, column + 1 + margin, row + 1 + margin].map((own) => own * side);
+}
 
 /** `size` is the tile's in pixels of the page, and `sharpness` how many are painted for each. */
 export function paint(scene, [zoom, column, row], { size, sharpness, colours }) {
@@ -23,8 +34,9 @@ export function paint(scene, [zoom, column, row], { size, sharpness, colours }) 
   const frame = { left: column * side + turns, top: row * side, scale, size };
   // Dots and lines grow as the sites move apart.
   const room = plan.spacing * scale;
-  const radius = clamp(0.5, 0.45 * Math.sqrt(room), 4);
-  const width = clamp(0.35, Math.min(0.3 * room, (plan.head.isOfRoads ? 0.6 : 0.8) * Math.sqrt(room)), 3.5);
+  const least = plan.tile ? THINNED : { radius: 0.5, width: 0.35 };
+  const radius = clamp(least.radius, 0.45 * Math.sqrt(room), 4);
+  const width = clamp(least.width, Math.min(0.3 * room, (plan.head.isOfRoads ? 0.6 : 0.8) * Math.sqrt(room)), 3.5);
   const [lines, points] = ["lines", "points"].map((kind) => gather(scene, kind, frame));
   const stroke = (look) => {
     pen.strokeStyle = colours[look];
@@ -36,7 +48,7 @@ export function paint(scene, [zoom, column, row], { size, sharpness, colours }) 
     dot(pen, points.get(look), frame, BOLD.includes(look) ? radius + 2.5 : look === "served" ? radius : 1.3 * radius);
   };
   // No plain site ever covers a cable, and no cable a site that has something to tell.
-  const [ground, plain] = [["road"], ["junction", "served"]];
+  const [ground, plain] = [["road"], ["site", "junction", "served"]];
   const rest = scene.looks.filter((look) => !ground.includes(look) && !plain.includes(look));
   rest.sort((one, other) => BOLD.includes(one) - BOLD.includes(other));
   ground.forEach(stroke);
@@ -82,8 +94,13 @@ function trace(pen, { shapes } = { shapes: [] }, { left, top, scale }) {
 
 function dot(pen, { shapes } = { shapes: [] }, { left, top, scale }, radius) {
   for (const { xy, from } of shapes) {
+    const [x, y] = [(xy[from] - left) * scale, (xy[from + 1] - top) * scale];
+    if (radius < LEAST_ROUND) {
+      pen.fillRect(x - 0.9 * radius, y - 0.9 * radius, 1.8 * radius, 1.8 * radius);
+      continue;
+    }
     pen.beginPath();
-    pen.arc((xy[from] - left) * scale, (xy[from + 1] - top) * scale, radius, 0, 2 * Math.PI);
+    pen.arc(x, y, radius, 0, 2 * Math.PI);
     pen.fill();
   }
 }

@@ -5,6 +5,12 @@ const MOST_OUTLIERS = 50;
 /** Further down the file, a name would win its place only by being far from the others. */
 const LABEL_CANDIDATES = 200;
 
+/** A few centimetres. */
+const HAIR = 1e-9;
+const LAST_ZOOM = 22;
+
+export const around = ([x, y], radius) => [x - radius, y - radius, x + radius, y + radius];
+
 function nearest(parts, kind, at, radius, test = Boolean) {
   let best = null;
   for (const { layer, look } of parts) {
@@ -51,7 +57,7 @@ function nameRoute({ head }, { facts, positions, leg, share }) {
   return facts?.metres > 0 ? { name: whose + course, spot: whose + spot } : { name: spot };
 }
 
-const siteOf = ({ points, feature }, shape) => ({
+export const siteOf = ({ points, feature }, shape) => ({
   facts: feature(points.marks[shape].number).properties,
   at: points.first(shape),
 });
@@ -79,15 +85,18 @@ export function names({ layers: { plan } }, box) {
 }
 
 /** For each kind in the report, how many it has, and the worst of them. */
-export function outliers({ layers: { plan, findings } }) {
-  const list = (kind) => {
-    const all = [...findings.points.marks.keys()].filter((shape) => findings.points.marks[shape].finding === kind);
-    const sites = all.slice(0, MOST_OUTLIERS).flatMap((shape) => {
-      const { facts, at } = siteOf(findings, shape);
-      const own = plan.points.within([...at, ...at]).find((site) => `site ${plan.points.marks[site].id}` === facts.feature);
-      return own === undefined ? [] : siteOf(plan, own);
-    });
-    return { kind, sites, count: all.length };
+export function outliers(scene) {
+  const { findings } = scene.layers;
+  const site = async (shape) => {
+    const { facts, at } = siteOf(findings, shape);
+    const within = around(at, HAIR);
+    const { plan } = (await scene.near((country) => country.some("features", { zoom: LAST_ZOOM, within }))).layers;
+    const own = plan.points.within(within).find((site) => `site ${plan.points.marks[site].id}` === facts.feature);
+    return own === undefined ? [] : siteOf(plan, own);
   };
-  return plan && findings ? ["beyond_optical_reach", "dearest_premise", "longest_run"].map(list) : [];
+  const list = async (kind) => {
+    const all = [...findings.points.marks.keys()].filter((shape) => findings.points.marks[shape].finding === kind);
+    return { kind, sites: (await Promise.all(all.slice(0, MOST_OUTLIERS).map(site))).flat(), count: all.length };
+  };
+  return scene.layers.plan && findings ? Promise.all(["beyond_optical_reach", "dearest_premise", "longest_run"].map(list)) : [];
 }

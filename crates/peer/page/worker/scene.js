@@ -11,6 +11,15 @@ export class Scene {
   /** In the order of drawing. */
   looks = [];
 
+  /** The same, but where the plan is a country's, with only what `fetch` gets of that. */
+  async near(fetch) {
+    const { layers, parts, looks } = this;
+    if (!layers.plan?.tile) return this;
+    const [whole, others] = [layers.plan, { ...layers }];
+    const plan = { ...whole, ...(await fetch(whole)) };
+    return { layers: { ...others, plan }, parts: parts.map((part) => (part.layer === whole ? { ...part, layer: plan } : part)), looks };
+  }
+
   /** Returns the key: each look that is shown, with its words. */
   arrange({ colouring, showsFindings }) {
     const { roads, plan, changes, findings } = this.layers;

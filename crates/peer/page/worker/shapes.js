@@ -17,15 +17,21 @@ export class Shapes {
   }
 
   /** `project` takes a position of the file to the map. */
+  project(project) {
+    const { xy } = this;
+    for (let at = 0; at < xy.length; at += 2) [xy[at], xy[at + 1]] = project([xy[at], xy[at + 1]]);
+  }
+
+  /** The same, and makes the index. */
   finish(project) {
     const { xy, starts, marks } = this;
+    this.project(project);
     if (marks.length === 0) return;
     this.index = new Flatbush(marks.length);
     for (let shape = 0; shape < marks.length; shape++) {
       let [left, top, right, bottom] = [Infinity, Infinity, -Infinity, -Infinity];
       for (let at = starts[shape]; at < starts[shape + 1]; at += 2) {
-        const [x, y] = project([xy[at], xy[at + 1]]);
-        [xy[at], xy[at + 1]] = [x, y];
+        const [x, y] = [xy[at], xy[at + 1]];
         [left, top, right, bottom] = [Math.min(left, x), Math.min(top, y), Math.max(right, x), Math.max(bottom, y)];
       }
       this.index.add(left, top, right, bottom);
@@ -37,8 +43,9 @@ export class Shapes {
     return this.xy.slice(this.starts[shape], this.starts[shape] + 2);
   }
 
+  /** With no index, that is all of them. */
   within(box) {
-    return this.index?.search(...box) ?? [];
+    return this.index?.search(...box) ?? [...this.marks.keys()];
   }
 
   /** Of those that pass `test`. The nearest place on it is a `share` of the way along a `leg`. */

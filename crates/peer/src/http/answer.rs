@@ -7,6 +7,7 @@ use super::state::State;
 use crate::answer::{outline, status};
 use crate::host::Question;
 use crate::loader::{JobSettings, fall_back_on_start};
+use crate::packed::PackedAnswer;
 use crate::trace::Mark;
 use crate::turns::Turn;
 use api::{Answer, Edges, ErrorKind};
@@ -53,6 +54,12 @@ pub fn outlined(state: &State, view: &JobView, settings: &JobSettings) -> Answer
         Acknowledged::WithoutQuorum => api::Acknowledged::WithoutQuorum,
     });
     Answer { acknowledged, ..outline(view, settings) }
+}
+
+/// For whoever has the file, or will fetch it.
+pub fn packed(state: &State, view: &JobView) -> Outcome<bytes::Bytes> {
+    let settings = settings(&view.options)?;
+    Ok(PackedAnswer::new(outlined(state, view, &settings), settings, view).to_bytes()?.into())
 }
 
 pub async fn describe(state: &State, view: &JobView, wanted: Edges) -> Outcome<Json<Answer>> {

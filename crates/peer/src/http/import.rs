@@ -1,20 +1,23 @@
 //! `gridwise import`, for planners who have only the page.
 
-use super::extract::json;
-use super::map_task::{Done, Task, write_json};
+use super::extract::{Parameters, json};
+use super::map_task::{Delivery, Done, Task, unavailable, write_json};
 use super::refusal::{Outcome, bad_input};
 use super::state::Shared;
 use super::{map_work, submit};
 use axum::body::Body;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use maps::gis::{Dataset, Source};
-use maps::{Budget, Hints, Import, Imported, Refusal, Renames, Rules};
+use maps::{Budget, Hints, Import, Imported, Refusal, Renames, Rules, Unwritten};
 use serde::{Deserialize, Deserializer, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io::Write;
 use utoipa::ToSchema;
+
+/// Each takes 60 bytes at least, with its share of the legend and the coordinates.
+const MOST_EDGES_AS_TEXT: usize = api::MAX_FILE_BYTES / 60;
 
 /// Either `roads` and `sites`, or `towns`. The fields are the flags of `gridwise import`.
 #[derive(Deserialize, ToSchema)]
@@ -139,8 +142,9 @@ fn one_or_many<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<File>, 
 pub struct ImportReply {
     /// For its job.
     name: String,
-    /// An instance file, ready to submit.
-    file: String,
+    /// An instance file, ready to submit, unless that is `attached`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    file: Option<String>,
     /// What was read, skipped and joined.
     remarks: Vec<String>,
     /// What may be a mistake in the files.
@@ -149,9 +153,36 @@ pub struct ImportReply {
     obstacle: Option<String>,
 }
 
-impl ImportReply {
-    pub fn new(name: String, Imported { file, remarks, warnings, obstacle, .. }: Imported) -> Self {
-        Self { name, file, remarks, warnings, obstacle }
+impl Delivery {
+    /// `wrap` makes the reply's JSON.
+    pub fn write<T: Serialize>(
+        self,
+        name: String,
+        Imported { file, remarks, warnings, obstacle, .. }: Imported<Vec<u8>>,
+        wrap: impl FnOnce(ImportReply) -> T,
+        reply: &mut dyn Write,
+    ) -> Done {
+        let mut head = ImportReply { name, file: None, remarks, warnings, obstacle };
+        if !self.attached {
+            head.file = Some(String::from_utf8(file).map_err(unavailable)?);
+            return write_json(&wrap(head), reply);
+        }
+        write_json(&wrap(head), reply)?;
+        reply.write_all(b"\n").and_then(|()| reply.write_all(&file)).map_err(unavailable)
+    }
+
+    pub fn response(self, reply: bytes::Bytes) -> Response {
+        if self.attached { reply.into_response() } else { json(reply) }
+    }
+
+    /// A fleet would refuse the text of so many edges, after minutes of making it.
+    pub fn allow(self, edges: usize) -> Done {
+        let fault = "this map is too large to be sent as text. Ask for it with `attached=true`";
+        if self.attached || edges <= MOST_EDGES_AS_TEXT {
+            Ok(())
+        } else {
+            Err(api::ErrorKind::TooLarge.because(fault))
+        }
     }
 }
 
@@ -183,7 +214,7 @@ impl ImportRequest {
         Ok(())
     }
 
-    fn run(&self, budget: &Budget) -> Result<Imported, api::Error> {
+    fn run(&self, budget: &Budget) -> Result<Imported<Unwritten>, api::Error> {
         let crs =
             self.crs.as_deref().map(str::parse).transpose().map_err(|error: String| bad_input(error).0)?;
         let columns =
@@ -235,25 +266,36 @@ impl ImportRequest {
             price_per_km: self.price_per_km,
         };
         import
-            .run(budget)
+            .prepare(budget)
             .map_err(|Refusal { message, questions }| api::Error { questions, ..bad_input(message).0 })
     }
 }
 
-pub fn convert(mut request: ImportRequest, budget: &Budget, reply: &mut dyn Write) -> Done {
+pub fn convert(
+    mut request: ImportRequest,
+    delivery: Delivery,
+    budget: &Budget,
+    reply: &mut dyn Write,
+) -> Done {
     request.unpack(budget).map_err(|error| bad_input(error).0)?;
     let imported = request.run(budget)?;
-    write_json(&ImportReply::new(request.name, imported), reply)
+    let name = { request }.name;
+    delivery.allow(imported.file.edges())?;
+    delivery.write(name, imported.in_form((!delivery.attached).then_some(maps::Form::Stp)), |own| own, reply)
 }
 
 /// Turn roads and sites, or towns and routes, into an instance file. Nothing is stored
 #[utoipa::path(
-    post, path = "/v1/import", request_body = ImportRequest,
+    post, path = "/v1/import", params(Delivery), request_body = ImportRequest,
     responses((status = 200, body = ImportReply), (status = "default", body = api::Error)),
 )]
-pub async fn import(state: Shared, body: Body) -> Outcome<Response> {
+pub async fn import(
+    state: Shared,
+    Parameters(delivery): Parameters<Delivery>,
+    body: Body,
+) -> Outcome<Response> {
     // First, so that no body waits in memory.
     let _turn = state.queues.for_an_import().await;
     let (body, ..) = submit::receive(&state, body).await?;
-    map_work::run(&state, Task::Import, [body.into()]).await.map(json)
+    map_work::run(&state, Task::Import(delivery), [body.into()]).await.map(|reply| delivery.response(reply))
 }

@@ -1,6 +1,6 @@
 //! Reading, waiting for, cancelling and forgetting jobs, and changing their priority.
 
-use super::answer::{describe, forgotten, options, packed_file, view};
+use super::answer::{describe, forgotten, options, packed, packed_file, view};
 use super::audit::Entry;
 use super::extract::{JobPath, Parameters};
 use super::gate::require_owner;
@@ -97,9 +97,32 @@ async fn ending(endings: &mut Receiver<String>, job: JobId) {
     while endings.recv().await.is_ok_and(|ended| ended != job) {}
 }
 
+/// Download a job's best tree as the fleet stores it, a bit for each vertex. `gridwise result` draws a country's plan from that
+#[utoipa::path(
+    get, path = "/v1/jobs/{job}/tree", params(("job" = String, Path), ReadParameters),
+    responses(
+        (status = 200, body = String, content_type = "application/octet-stream"),
+        (status = "default", body = api::Error),
+    ),
+)]
+pub async fn tree(
+    state: Shared,
+    JobPath(job): JobPath,
+    Parameters(parameters): Parameters<ReadParameters>,
+) -> Outcome<bytes::Bytes> {
+    if parameters.wait.is_some() || parameters.edges.is_some() {
+        return Err(bad_input("a tree takes neither `wait` nor `edges`"));
+    }
+    let latest = view(&state, status(job, parameters.without_quorum)).await?;
+    match caught_up(&state, latest, &parameters).await? {
+        view if view.status == Status::Forgotten => Err(forgotten(job)),
+        view => packed(&state, &view),
+    }
+}
+
 /// `seen` is in the file's units, which only the job's options give. So a view comes first, and the
 /// protocol is asked again only if that view is worse than what the client has seen.
-async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) -> Outcome<Json<Answer>> {
+async fn caught_up(state: &State, mut latest: JobView, parameters: &ReadParameters) -> Outcome<JobView> {
     if let Some(seen) = parameters.seen.as_ref().filter(|_| latest.status != Status::Forgotten) {
         let settings = settings(&latest.options)?;
         let start = settings.start.as_ref().and_then(|start| Amount::parse(start.cost.as_str()));
@@ -117,6 +140,11 @@ async fn reply(state: &State, mut latest: JobView, parameters: &ReadParameters) 
             return Err(behind());
         }
     }
+    Ok(latest)
+}
+
+async fn reply(state: &State, latest: JobView, parameters: &ReadParameters) -> Outcome<Json<Answer>> {
+    let latest = caught_up(state, latest, parameters).await?;
     let answer = describe(state, &latest, parameters.edges.unwrap_or_default()).await?;
     let cost = answer.cost.as_ref().and_then(|cost| Amount::parse(cost.as_str()));
     match cost.zip(parameters.seen.as_deref().and_then(Amount::parse)) {

@@ -2,7 +2,7 @@
 
 use super::map_task::{Done, Task, from_json};
 use super::map_work::{Job, too_large};
-use super::watch::plan;
+use super::watch::{country, plan};
 use super::{curve, import, what_if};
 use crate::child;
 use crate::memory::mebibytes;
@@ -29,11 +29,17 @@ fn work(inputs: Vec<Vec<u8>>, reply: &mut dyn Write) -> Done {
     };
     let budget = &Budget::new(&grant);
     let done = match task {
-        Task::Import => import::convert(from_json(&mut inputs)?, budget, reply),
-        Task::WhatIf(inherited) => {
-            what_if::vary(&from_json(&mut inputs)?, Job::read(&mut inputs)?, inherited, budget, reply)
-        }
-        Task::Plan(format, detail) => plan::write_plan(Job::read(&mut inputs)?, format, detail, reply),
+        Task::Import(delivery) => import::convert(from_json(&mut inputs)?, delivery, budget, reply),
+        Task::WhatIf(inherited, delivery) => what_if::vary(
+            &from_json(&mut inputs)?,
+            Job::read(&mut inputs)?,
+            (inherited, delivery),
+            budget,
+            reply,
+        ),
+        Task::Plan(format, detail) => plan::write_plan(Job::unread(&mut inputs)?, format, detail, reply),
+        Task::Pyramid(detail) => country::write_pyramid(Job::unread(&mut inputs)?, detail, reply),
+        Task::PyramidOfSites => country::write_sites(&inputs.next().unwrap_or_default(), reply),
         Task::Curve(asked) => curve::write_curve(asked, inputs, budget, reply),
         Task::Compare => plan::write_changes(inputs, budget, reply),
         Task::Variants => plan::write_variants(inputs, reply),

@@ -14,17 +14,31 @@ use utoipa::{IntoParams, ToSchema};
 #[derive(Serialize, Deserialize)]
 pub enum Task {
     /// The request's body.
-    Import,
+    Import(Delivery),
     /// The request's body, and a [`Job`].
-    WhatIf(Inherited),
+    WhatIf(Inherited, Delivery),
     /// A [`Job`].
     Plan(Format, Detail),
+    /// A [`Job`] in pieces.
+    Pyramid(Detail),
+    /// The file of one, as it is stored.
+    PyramidOfSites,
     /// A [`Job`], and one for each of its variants.
     Curve(CurveParameters),
     /// Two plans.
     Compare,
     /// The figures of each plan.
     Variants,
+}
+
+/// How a reply holds its instance.
+#[derive(Clone, Copy, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Delivery {
+    /// The reply is one line of JSON with no `file`, and then the file's bytes. A large one is in pieces, and a country must be.
+    #[serde(default)]
+    pub attached: bool,
 }
 
 pub type Inputs = std::vec::IntoIter<Vec<u8>>;
@@ -132,6 +146,10 @@ impl Format {
             _ => return self.write_in_slabs(plan, reply),
         };
         written.map_err(unavailable)
+    }
+
+    pub fn needs_no_rows(self) -> bool {
+        matches!(self, Self::Bill | Self::Xlsx | Self::Report | Self::Figures)
     }
 
     pub fn write_packed(self, plan: Plan<Spool>, reply: &mut dyn Write) -> Done {

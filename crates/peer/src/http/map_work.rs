@@ -1,17 +1,16 @@
 //! All that a request makes of maps. No size of a file says what that will take, so it is done in a [`child`].
 
-use super::answer::{outlined, packed_file};
+use super::answer::{packed, packed_file};
 use super::caller;
-use super::map_task::{Inputs, Task, from_json, unavailable};
-use super::refusal::{Outcome, Refusal, bad_input};
-use super::settings::settings;
+use super::map_task::{Inputs, Task, unavailable};
+use super::refusal::{Outcome, Refusal};
 use super::state::State;
-use crate::answer::{Trees, with_trees};
 use crate::child::{self, Stopped};
 use crate::host::Question;
-use crate::loader::{JobSettings, Loaded};
+use crate::loader::Loaded;
 use crate::lodgers::Outgrown;
 use crate::memory::mebibytes;
+use crate::packed::PackedAnswer;
 use api::{Answer, ErrorKind, Upload};
 use bytes::Bytes;
 use protocol::{JobView, MemberView, Mib};
@@ -19,7 +18,7 @@ use serde::Serialize;
 
 /// Any peer will do for a request about a job, so one that has a larger neighbour refuses none for good.
 pub async fn run(state: &State, task: Task, inputs: impl IntoIterator<Item = Bytes>) -> Outcome<Bytes> {
-    let is_of_a_job = !matches!(task, Task::Import);
+    let is_of_a_job = !matches!(task, Task::Import(_));
     match run_here(state, task, inputs).await {
         Err(Refusal(error))
             if is_of_a_job && error.kind == ErrorKind::TooLarge && knows_a_larger_peer(state).await? =>
@@ -76,30 +75,22 @@ pub struct Job {
 
 impl Job {
     /// The peer itself need not parse the file.
-    pub async fn inputs(state: &State, view: &JobView) -> Outcome<[Bytes; 3]> {
-        let (file, settings) = (packed_file(state, view.job).await?, settings(&view.options)?);
-        let trees = postcard::to_stdvec(&Trees::of(view)).map_err(unavailable)?;
-        Ok([to_json(&(outlined(state, view, &settings), settings))?, trees.into(), Bytes::from_owner(file)])
+    pub async fn inputs(state: &State, view: &JobView) -> Outcome<[Bytes; 2]> {
+        Ok([packed(state, view)?, Bytes::from_owner(packed_file(state, view.job).await?)])
     }
 
     pub fn read(inputs: &mut Inputs) -> Result<Self, api::Error> {
-        let (answer, settings): (Answer, JobSettings) = from_json(inputs)?;
-        let trees = postcard::from_bytes(&inputs.next().unwrap_or_default()).map_err(unavailable)?;
-        let file = Upload::unpack(&inputs.next().unwrap_or_default())?;
-        let read = |text| {
-            let settings = settings.solver().map(|own| own.with_assurance(steiner::Assurance::Plain));
-            let loaded = settings.and_then(|settings| Loaded::parse_accepted(text, settings));
-            let loaded = loaded.map_err(|failure| bad_input(failure).0)?;
-            let answer = with_trees(answer.clone(), &trees, &loaded);
-            Ok::<_, api::Error>((
-                loaded,
-                answer.ok_or_else(|| unavailable("this peer's copy of the solution is not valid"))?,
-            ))
-        };
-        // Mending a start takes longer than all the rest, and it is seldom the tree that is shown.
-        let is_enough = |(_, own): &(_, Answer)| own.edges.is_some() || own.start.is_none();
-        let bare = Some(read(steiner::format::start::split(&file).1)?).filter(is_enough);
-        let (loaded, answer) = bare.map_or_else(|| read(&file), Ok)?;
+        Self::of(Self::unread(inputs)?)
+    }
+
+    /// Its answer, and its file.
+    pub fn unread(inputs: &mut Inputs) -> Result<(PackedAnswer, Vec<u8>), api::Error> {
+        let packed = PackedAnswer::from_bytes(&inputs.next().unwrap_or_default())?;
+        Ok((packed, Upload::unpack(&inputs.next().unwrap_or_default())?))
+    }
+
+    pub fn of((packed, file): (PackedAnswer, Vec<u8>)) -> Result<Self, api::Error> {
+        let (loaded, answer) = packed.listed(&file, packed.load(&file)?)?;
         Ok(Self { file, loaded, answer })
     }
 }

@@ -1,9 +1,9 @@
 //! `gridwise what-if`, for planners who have only the page.
 
 use super::answer::unforgotten;
-use super::extract::{JobPath, json};
+use super::extract::{JobPath, Parameters};
 use super::import::ImportReply;
-use super::map_task::{Done, Inherited, Task, write_json};
+use super::map_task::{Delivery, Done, Inherited, Task};
 use super::map_work::{self, Job};
 use super::refusal::{Outcome, bad_input};
 use super::settings::settings;
@@ -13,7 +13,7 @@ use api::{ErrorKind, job_name};
 use axum::body::Body;
 use axum::response::Response;
 use maps::variant::Change;
-use maps::{Atlas, Budget};
+use maps::{Atlas, Budget, Form};
 use serde::Serialize;
 use std::io::Write;
 use utoipa::ToSchema;
@@ -27,11 +27,16 @@ pub struct VariantReply {
 
 /// Make an instance file of a job's, with one thing changed and its best tree as the start. Nothing is stored
 #[utoipa::path(
-    post, path = "/v1/jobs/{job}/what-if", params(("job" = String, Path)),
+    post, path = "/v1/jobs/{job}/what-if", params(("job" = String, Path), Delivery),
     request_body(content = Object, description = "The flags of `gridwise what-if`, such as {\"ban\": [\"A:B\"]}"),
     responses((status = 200, body = VariantReply), (status = "default", body = api::Error)),
 )]
-pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcome<Response> {
+pub async fn what_if(
+    state: Shared,
+    JobPath(job): JobPath,
+    Parameters(delivery): Parameters<Delivery>,
+    body: Body,
+) -> Outcome<Response> {
     let _turn = state.queues.for_an_import().await;
     let (body, ..) = submit::receive(&state, body).await?;
     let view = unforgotten(&state, job).await?;
@@ -42,13 +47,15 @@ pub async fn what_if(state: Shared, JobPath(job): JobPath, body: Body) -> Outcom
         gap: view.options.gap_ppm.map(|ppm| f64::from(ppm) / 1e6),
         round: settings.asked_round.or(settings.round),
     };
-    map_work::run(&state, Task::WhatIf(parameters), inputs).await.map(json)
+    map_work::run(&state, Task::WhatIf(parameters, delivery), inputs)
+        .await
+        .map(|reply| delivery.response(reply))
 }
 
 pub fn vary(
     change: &Change,
     job: Job,
-    parameters: Inherited,
+    (parameters, delivery): (Inherited, Delivery),
     budget: &Budget,
     reply: &mut dyn Write,
 ) -> Done {
@@ -56,6 +63,8 @@ pub fn vary(
     let Some(instance) = loaded.into_file() else {
         return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
     };
+    delivery.allow(instance.graph().edges().len())?;
+    let form = if delivery.attached { Form::of(&file) } else { Form::Stp };
     let (edges, mut drawing) = (answer.edges.as_deref(), None);
     let atlas = || edges.map(|_| Atlas::new(&file, instance.clone()));
     let early = (!change.force.is_empty()).then(atlas).flatten();
@@ -63,7 +72,7 @@ pub fn vary(
         Change { laid: early.iter().flat_map(|atlas| atlas.laid_edges(&answer)).collect(), ..change.clone() };
     let variant = rayon::in_place_scope(|scope| {
         scope.spawn(|_| drawing = early.or_else(atlas).map(|atlas| atlas.plan(&answer).into_drawing()));
-        change.apply(&file, &instance, [&answer.name; 2], budget)
+        change.apply_in_form(&file, &instance, [&answer.name; 2], form, budget)
     });
     let mut variant = variant.map_err(|error| bad_input(error).0)?;
     variant.require_plan(&answer).map_err(|error| bad_input(error).0)?;
@@ -71,5 +80,5 @@ pub fn vary(
         variant.start_from(&drawing, edges).map_err(|error| bad_input(error).0)?;
     }
     let name = job_name(&format!("{}: {}", variant.origin, variant.words));
-    write_json(&VariantReply { variant: ImportReply::new(name, variant.imported), parameters }, reply)
+    delivery.write(name, variant.imported, |variant| VariantReply { variant, parameters }, reply)
 }

@@ -56,6 +56,11 @@ impl Loaded {
         self.file().cloned()
     }
 
+    /// For the edges of a job's trees, and not to be solved.
+    pub fn parse_for_trees(file: &[u8], settings: Settings) -> Result<Self, Failure> {
+        registry::parse_for_trees(file, settings).map(|problem| Self { problem })
+    }
+
     /// See [`steiner::Instance::read`].
     pub fn read(file: &[u8]) -> Result<Self, Failure> {
         let loaded = Self { problem: registry::read(file)? };
@@ -131,7 +136,12 @@ impl Loaded {
 
     /// `None` unless the solution is valid, and costs what it says.
     pub fn stated_edges(&self, solution: &Solution) -> Option<Vec<StatedEdge>> {
-        self.problem.stated_edges(solution)
+        Some(self.file()?.stated_edges(&self.edge_numbers(solution)?))
+    }
+
+    /// The same by their places in the file.
+    pub fn edge_numbers(&self, solution: &Solution) -> Option<Vec<u32>> {
+        self.problem.edges(solution)
     }
 
     /// A fleet tells which of two trees is cheaper by a number of fixed length.

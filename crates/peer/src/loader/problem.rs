@@ -4,7 +4,7 @@ use api::Assurance;
 use search::synthetic::Synthetic;
 use search::{Instance, Solution};
 use std::sync::Arc;
-use steiner::{Ruled, Start, StatedEdge};
+use steiner::{Ruled, Start};
 
 /// A map that is divided into areas is never presolved whole, and its planner can be stopped at any time. So any peer that
 /// can read it may plan it, with several threads and with helpers.
@@ -34,8 +34,8 @@ pub trait Problem: Send + Sync {
         None
     }
 
-    /// In the file's own numbers. `None` unless the solution is valid, and costs what it says.
-    fn stated_edges(&self, _: &Solution) -> Option<Vec<StatedEdge>> {
+    /// By their places in the file. `None` unless the solution is valid, and costs what it says.
+    fn edges(&self, _: &Solution) -> Option<Vec<u32>> {
         None
     }
 
@@ -81,8 +81,8 @@ impl Problem for Plain {
         self.0.start()
     }
 
-    fn stated_edges(&self, solution: &Solution) -> Option<Vec<StatedEdge>> {
-        self.0.stated_edges_if_valid(solution)
+    fn edges(&self, solution: &Solution) -> Option<Vec<u32>> {
+        self.0.edges_if_valid(solution)
     }
 
     fn bytes_to_start(&self) -> u64 {
@@ -125,9 +125,9 @@ impl Problem for WithRule {
         self.ruled.start()
     }
 
-    fn stated_edges(&self, solution: &Solution) -> Option<Vec<StatedEdge>> {
+    fn edges(&self, solution: &Solution) -> Option<Vec<u32>> {
         (self.ruled.cost_of(&solution.bytes)? == solution.cost).then_some(())?;
-        Some(self.ruled.file().stated_edges(&self.ruled.edges_of(&solution.bytes)?))
+        self.ruled.edges_of(&solution.bytes)
     }
 
     fn bytes_to_start(&self) -> u64 {

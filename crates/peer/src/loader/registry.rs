@@ -61,6 +61,20 @@ fn format_of(file: &[u8]) -> Option<&'static Format> {
 }
 
 pub fn parse(file: &[u8], settings: Settings, again: Option<steiner::Text>) -> Read<dyn Problem> {
+    parse_with(file, settings, again, true)
+}
+
+/// It can read solutions, but a rule's could not be solved.
+pub fn parse_for_trees(file: &[u8], settings: Settings) -> Read<dyn Problem> {
+    parse_with(file, settings.with_assurance(Assurance::Plain), None, false)
+}
+
+fn parse_with(
+    file: &[u8],
+    settings: Settings,
+    again: Option<steiner::Text>,
+    is_to_solve: bool,
+) -> Read<dyn Problem> {
     if let Some(format) = format_of(file) {
         return (format.read)(file, settings);
     }
@@ -71,7 +85,7 @@ pub fn parse(file: &[u8], settings: Settings, again: Option<steiner::Text>) -> R
         return Ok(Arc::new(Plain(instance)));
     };
     // A rule's search closes no node without the checker.
-    if settings.assurance == Assurance::Plain {
+    if is_to_solve && settings.assurance == Assurance::Plain {
         drop(instance);
         return parse(file, settings.with_assurance(Assurance::Verify), None);
     }

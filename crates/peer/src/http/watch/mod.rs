@@ -1,6 +1,7 @@
 //! What the page shows. Every watcher of this peer is served from the same [`readings`], so a hundred
 //! watchers cost the fleet no more messages than one. The price is that it is a few seconds old.
 
+pub mod country;
 pub mod plan;
 mod readings;
 mod timeline;

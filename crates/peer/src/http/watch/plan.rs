@@ -11,8 +11,9 @@ use crate::http::refusal::{Outcome, bad_input};
 use crate::http::state::{Shared, State};
 use crate::http::watched::plans::{Key, Plans, version};
 use crate::lock;
+use crate::packed::PackedAnswer;
 use crate::turns::Turn;
-use api::ErrorKind;
+use api::{Answer, ErrorKind};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -33,8 +34,9 @@ const KEPT_FRACTION: u64 = 16;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct PlanParameters {
+    /// A plan needs one, and a map takes none.
     #[param(inline)]
-    format: Format,
+    pub format: Option<Format>,
     /// Budgets, with commas between, as for `--phases`.
     phases: Option<String>,
     /// In metres.
@@ -47,6 +49,20 @@ pub struct PlanParameters {
     yearly_revenue: Option<f64>,
     years: Option<f64>,
     discount: Option<String>,
+}
+
+impl PlanParameters {
+    pub fn detail(&self) -> Outcome<Detail> {
+        let assumptions = Assumptions {
+            take_up: self.take_up.as_deref(),
+            yearly_revenue: self.yearly_revenue,
+            years: self.years,
+            discount: self.discount.as_deref(),
+        };
+        Detail::new(self.all_attributes == Some(true), self.optical_reach, self.phases.as_deref())
+            .and_then(|own| for_a_bid(own, self.equipment.as_deref(), assumptions))
+            .map_err(bad_input)
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -70,19 +86,8 @@ pub async fn plan(
     JobPath(job): JobPath,
     Parameters(asked): Parameters<PlanParameters>,
 ) -> Outcome<impl IntoResponse> {
-    let (format, assumptions) = (
-        asked.format,
-        Assumptions {
-            take_up: asked.take_up.as_deref(),
-            yearly_revenue: asked.yearly_revenue,
-            years: asked.years,
-            discount: asked.discount.as_deref(),
-        },
-    );
-    let detail =
-        Detail::new(asked.all_attributes == Some(true), asked.optical_reach, asked.phases.as_deref())
-            .and_then(|own| for_a_bid(own, asked.equipment.as_deref(), assumptions))
-            .map_err(bad_input)?;
+    let (format, detail) =
+        (asked.format.ok_or_else(|| bad_input("a plan needs its `format`"))?, asked.detail()?);
     let turn = turn(&state).await;
     Ok(([(CONTENT_TYPE, format.content_type())], in_detail(&state, &turn, (job, format, detail)).await?))
 }
@@ -201,29 +206,50 @@ async fn in_detail(state: &State, _: &Turn, key: Key) -> Outcome<Bytes> {
     Ok(plan)
 }
 
+/// Of a file in pieces, with its answer, and any numbers that stand for that one's edges.
+pub fn open_country(
+    (packed, file): (PackedAnswer, Vec<u8>),
+    detail: Detail,
+) -> Result<(Country, Answer, Option<Vec<u32>>), api::Error> {
+    let loaded = packed.load(&file)?;
+    loaded
+        .file()
+        .into_iter()
+        .try_for_each(|instance| detail.check(instance))
+        .map_err(|error| bad_input(error).0)?;
+    let (answer, numbered) = packed.numbered(&file, loaded)?;
+    crate::memory::return_freed_memory();
+    Ok((Country::new(file, detail).map_err(refused)?, answer, numbered))
+}
+
+pub fn refused(why: impl ToString) -> api::Error {
+    ErrorKind::Refused.because(why)
+}
+
 pub fn write_plan(
-    Job { file, loaded, answer }: Job,
+    job: (PackedAnswer, Vec<u8>),
     format: Format,
     detail: Detail,
     reply: &mut dyn Write,
 ) -> Done {
+    if format != Format::Roads && Country::is_one(&job.1, &detail) {
+        let (country, answer, numbered) = open_country(job, detail)?;
+        return match country.lay_answer(&answer, numbered.as_deref()) {
+            Some(laying) if format.needs_no_rows() => {
+                format.write(&laying.sum_up(&answer, &|_| ()).map_err(refused)?, reply)
+            }
+            Some(laying) => format.write_packed(laying.draw(&answer, &|_| ()).map_err(refused)?, reply),
+            None => format.write(&country.whole(&answer, numbered.as_deref()).map_err(refused)?, reply),
+        };
+    }
+    let Job { file, loaded, answer } = Job::of(job)?;
     if let Some(instance) = loaded.file() {
         detail.check(instance).map_err(|error| bad_input(error).0)?;
     }
-    let atlas = if format != Format::Roads && Country::is_one(&file, &detail) {
-        drop(loaded);
-        let refuse = |error| ErrorKind::Refused.because(error);
-        let country = Country::new(file, detail).map_err(refuse)?;
-        if let Some(laying) = answer.edges.as_ref().and_then(|edges| country.lay(edges)) {
-            return format.write_packed(laying.draw(&answer, &|_| ()).map_err(refuse)?, reply);
-        }
-        country.atlas().map_err(refuse)?
-    } else {
-        let atlas = loaded.atlas(&file).map_err(|failure| ErrorKind::Refused.because(failure))?;
-        drop((file, loaded));
-        atlas.check(&detail).map_err(|error| bad_input(error).0)?;
-        atlas.in_detail(detail)
-    };
+    let atlas = loaded.atlas(&file).map_err(refused)?;
+    drop((file, loaded));
+    atlas.check(&detail).map_err(|error| bad_input(error).0)?;
+    let atlas = atlas.in_detail(detail);
     if format == Format::Roads {
         return atlas.write_roads(reply).map_err(unavailable);
     }

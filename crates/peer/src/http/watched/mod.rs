@@ -1,6 +1,7 @@
 //! What this peer keeps for those who [watch](super::watch).
 
 pub mod plans;
+pub mod pyramids;
 pub mod readings;
 pub mod timeline;
 
@@ -11,6 +12,7 @@ pub struct Watch {
     pub readings: Mutex<readings::Readings>,
     pub timelines: Mutex<timeline::Timelines>,
     pub plans: plans::Plans,
+    pub pyramids: pyramids::Pyramids,
 }
 
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! The columns that a layer's rows have between them, and their types.
 
 use super::layer::{Row, Table};
+use super::types::Type;
 use crate::hashing::Hasher;
-use crate::parallel::in_chunks;
 use crate::read::gis::attributes::OTHER_COLUMN;
 use indexmap::IndexMap;
 use std::borrow::Cow;
@@ -10,31 +10,6 @@ use std::collections::HashSet;
 
 /// OpenStreetMap has no end of keys, and SQLite has. Later ones share a column of JSON, as they do in GDAL.
 const MOST_COLUMNS: usize = 250;
-
-/// Each holds all the values of those before it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Type {
-    Boolean,
-    Integer,
-    Real,
-    Text,
-}
-
-impl Type {
-    pub fn of(json: &str) -> Self {
-        match json {
-            "true" | "false" => Self::Boolean,
-            text if text.starts_with('"') => Self::Text,
-            text if text.parse::<i64>().is_ok() => Self::Integer,
-            text if text.parse::<f64>().is_ok() => Self::Real,
-            _ => Self::Text,
-        }
-    }
-
-    pub fn name(self) -> &'static str {
-        ["BOOLEAN", "INTEGER", "REAL", "TEXT"][self as usize]
-    }
-}
 
 /// The rows' fields as the columns of one table.
 pub struct Columns {
@@ -56,18 +31,15 @@ impl Columns {
             .map(|&name| (name.to_owned(), None))
             .collect();
         let mut has_others = false;
-        let mut add = |rows: &[Row]| {
-            for (name, own) in in_chunks(rows, types).flatten() {
-                match names.get_mut(name) {
-                    Some(kind) => *kind = (*kind).max(Some(own)),
-                    None => match names.len() < MOST_COLUMNS {
-                        true => _ = names.insert(name.into(), Some(own)),
-                        false => has_others = true,
-                    },
-                }
+        for (name, own) in layers.iter().flat_map(|layer| layer.types().in_order()) {
+            match names.get_mut(&name) {
+                Some(kind) => *kind = (*kind).max(Some(own)),
+                None => match names.len() < MOST_COLUMNS {
+                    true => _ = names.insert(name, Some(own)),
+                    false => has_others = true,
+                },
             }
-        };
-        layers.iter().for_each(|layer| layer.each(&mut add));
+        }
         let mut taken: HashSet<String> = ["fid", "geom", ""].map(str::to_owned).into();
         let all = || {
             names
@@ -103,13 +75,4 @@ impl Columns {
         }
         cells
     }
-}
-
-fn types(rows: &[Row]) -> IndexMap<&str, Type, Hasher> {
-    let mut types = IndexMap::default();
-    for (name, json) in rows.iter().flat_map(|row| row.fields.unparsed()) {
-        let kind = types.entry(name).or_insert(Type::Boolean);
-        *kind = Type::of(json).max(*kind);
-    }
-    types
 }

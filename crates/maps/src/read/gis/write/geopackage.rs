@@ -2,10 +2,11 @@
 //!
 //! SQLite makes the schema, with empty tables. Their rows are laid out on all threads, and go straight to the file.
 
-use super::columns::{Columns, Type};
+use super::columns::Columns;
 use super::layer::{Layer, Row, Table};
 use super::pages::{Database, Filling, PAGE_BYTES, Record};
 use super::rtree;
+use super::types::Type;
 use crate::read::gis::attributes::unquoted;
 use crate::read::gis::geometry::Shape;
 use crate::read::gis::geopackage::identifier;

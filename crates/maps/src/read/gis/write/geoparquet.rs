@@ -1,7 +1,8 @@
 //! Layers as one GeoParquet file.
 
-use super::columns::{Columns, Type};
+use super::columns::Columns;
 use super::layer::{Layer, Row};
+use super::types::Type;
 use crate::read::gis::attributes::{Fields, unquoted};
 use crate::read::gis::geometry::Shape;
 use crate::read::gis::geoparquet::HEAD;

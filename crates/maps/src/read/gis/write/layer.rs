@@ -1,5 +1,6 @@
 //! What is written.
 
+use super::types::Types;
 use crate::earth::Position;
 use crate::read::gis::attributes::Fields;
 use crate::read::gis::geometry::Shape;
@@ -21,6 +22,19 @@ pub struct Row {
     pub fields: Fields,
 }
 
+/// Some rows of a layer. Their keys rise, and give their order among all.
+#[derive(Clone, Copy)]
+pub struct Keyed<'a> {
+    pub keys: &'a [u32],
+    pub rows: &'a [Row],
+}
+
+impl<'a> Keyed<'a> {
+    pub fn par_iter(self) -> impl IndexedParallelIterator<Item = (u32, &'a Row)> {
+        self.keys.par_iter().copied().zip(self.rows)
+    }
+}
+
 /// A layer whose rows need not all be in memory. They come in slabs, each large enough for all threads.
 pub trait Table: Sync {
     /// Its name, shape and columns. Its rows are not to be read there.
@@ -30,6 +44,8 @@ pub trait Table: Sync {
 
     /// Its south-west corner, and its north-east one.
     fn bounds(&self) -> Option<[Position; 2]>;
+
+    fn types(&self) -> Types;
 
     /// In order.
     fn try_each(&self, work: &mut dyn FnMut(&[Row]) -> io::Result<()>) -> io::Result<()>;
@@ -53,6 +69,10 @@ impl Table for Layer {
 
     fn bounds(&self) -> Option<[Position; 2]> {
         self.rows.par_iter().filter_map(Row::bounds).reduce_with(around_both)
+    }
+
+    fn types(&self) -> Types {
+        Types::of(self.rows.par_iter().enumerate().map(|(key, row)| (key as u32, &row.fields)))
     }
 
     fn try_each(&self, work: &mut dyn FnMut(&[Row]) -> io::Result<()>) -> io::Result<()> {

@@ -11,13 +11,16 @@ mod rtree;
 mod shapefiles;
 mod sheets;
 mod spool;
+mod types;
 
 pub use geojson::geojson;
 pub use geopackage::geopackage;
 pub use geoparquet::geoparquet;
-pub use layer::{Layer, Row, Table};
+pub use layer::{Keyed, Layer, Row, Table};
 pub use ours::what_else_is_in;
 pub use shapefiles::shapefiles;
 pub(crate) use sheets::defuse_formula;
 pub use sheets::{csv, xlsx};
 pub use spool::Spool;
+pub(crate) use spool::{pack_fields, unpack_fields};
+pub use types::Types;

@@ -1,8 +1,9 @@
 //! Layers as Shapefiles in one archive. A table with no shapes is a CSV file there.
 
-use super::columns::{Columns, Type};
+use super::columns::Columns;
 use super::layer::{Layer, Row};
 use super::sheets::csv;
+use super::types::Type;
 use crate::hashing::HashSet;
 use crate::read::gis::attributes::unquoted;
 use crate::read::gis::geometry::Shape;

@@ -1,7 +1,8 @@
 //! A layer as CSV, or as a workbook.
 
-use super::columns::{Columns, Type};
+use super::columns::Columns;
 use super::layer::Layer;
+use super::types::Type;
 use crate::parallel::in_chunks;
 use crate::read::gis::attributes::unquoted;
 use rust_xlsxwriter::{DocProperties, ExcelDateTime, Format, Workbook, XlsxError};

@@ -1,11 +1,14 @@
 //! A layer whose rows come in any order and from any thread, and are kept packed. A country's then take a tenth of the memory.
 
-use super::layer::{Layer, Row, Table, around_both};
+use super::layer::{Keyed, Layer, Row, Table, around_both};
+use super::types::Types;
 use crate::earth::Position;
 use crate::read::gis::attributes::Fields;
 use crate::read::gis::named::Named;
 use pieces::places;
 use rayon::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -20,6 +23,7 @@ const OWN: &str = "it was packed by this process";
 pub struct Spool {
     outline: Layer,
     slabs: Mutex<BTreeMap<u32, Vec<Bundle>>>,
+    types: Mutex<Types>,
 }
 
 struct Bundle {
@@ -31,55 +35,61 @@ struct Bundle {
     points: Box<[u8]>,
 }
 
+/// Each row's fields, with something more of it.
+pub fn pack_fields<'a, T: Serialize>(rows: impl Iterator<Item = (T, &'a Fields)>) -> io::Result<Vec<u8>> {
+    let listed = Vec::from_iter(rows.map(|(more, fields)| (more, &fields.0)));
+    zstd::bulk::compress(&postcard::to_stdvec(&listed).map_err(io::Error::other)?, LEVEL)
+}
+
+pub fn unpack_fields<T: DeserializeOwned>(
+    packed: &[u8],
+) -> Option<impl Iterator<Item = (T, Fields)> + use<T>> {
+    let bytes = zstd::zstd_safe::get_frame_content_size(packed).ok()??;
+    let listed: Vec<(T, Named)> =
+        postcard::from_bytes(&zstd::bulk::decompress(packed, bytes as usize).ok()?).ok()?;
+    Some(listed.into_iter().map(|(more, own)| (more, Fields(own))))
+}
+
 impl Bundle {
     fn of(keys: &[u32], rows: &[Row]) -> io::Result<Self> {
         let befores = [0].iter().chain(keys);
         let listed = keys.iter().zip(befores).zip(rows);
-        let listed = Vec::from_iter(
-            listed.map(|((key, before), row)| (key - before, row.polyline.len(), &row.fields.0)),
-        );
+        let listed = listed.map(|((key, before), row)| ((key - before, row.polyline.len()), &row.fields));
         let points = Vec::from_iter((0..).zip(rows.iter().flat_map(|row| row.polyline.iter().copied())));
-        let listed = postcard::to_stdvec(&listed).map_err(io::Error::other)?;
         Ok(Self {
             first_key: keys[0],
             count: rows.len(),
             bounds: rows.iter().filter_map(Row::bounds).reduce(around_both),
-            rows: zstd::bulk::compress(&listed, LEVEL)?[..].into(),
+            rows: pack_fields(listed)?[..].into(),
             points: places::pack(&points).map_err(io::Error::other)?[..].into(),
         })
     }
 
     fn rows(&self) -> Vec<(u32, Row)> {
-        let bytes = zstd::zstd_safe::get_frame_content_size(&self.rows).ok().flatten().expect(OWN);
-        let listed = zstd::bulk::decompress(&self.rows, bytes as usize).expect(OWN);
-        let listed: Vec<(u32, usize, Named)> = postcard::from_bytes(&listed).expect(OWN);
         let (mut points, mut key) = (places::unpack(&self.points, u32::MAX).expect(OWN).into_iter(), 0);
-        let row = |(step, count, fields)| {
+        let row = |((step, count), fields): ((u32, usize), _)| {
             key += step;
-            (
-                key,
-                Row {
-                    polyline: points.by_ref().take(count).map(|own| own.1).collect(),
-                    fields: Fields(fields),
-                },
-            )
+            (key, Row { polyline: points.by_ref().take(count).map(|own| own.1).collect(), fields })
         };
-        listed.into_iter().map(row).collect()
+        unpack_fields(&self.rows).expect(OWN).map(row).collect()
     }
 }
 
 impl Spool {
     /// `outline` has no rows.
     pub fn new(outline: Layer) -> Self {
-        Self { outline, slabs: Mutex::default() }
+        Self { outline, slabs: Mutex::default(), types: Mutex::default() }
     }
 
     fn slabs(&self) -> MutexGuard<'_, BTreeMap<u32, Vec<Bundle>>> {
         self.slabs.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// The keys rise, and no other row has one of them. All rows are read in their order.
-    pub fn add(&self, keys: &[u32], mut rows: &[Row]) -> io::Result<()> {
+    /// No other row has one of their keys. All rows are read in their order.
+    pub fn add(&self, some: Keyed) -> io::Result<()> {
+        let (Keyed { keys, mut rows }, types) =
+            (some, Types::of(some.par_iter().map(|(key, row)| (key, &row.fields))));
+        self.types.lock().unwrap_or_else(PoisonError::into_inner).merge(&types);
         let slabs = keys.chunk_by(|one, next| one / KEYS_PER_SLAB == next / KEYS_PER_SLAB);
         let bundles = slabs.flat_map(|keys| keys.chunks(ROWS_PER_BUNDLE));
         let bundles = Vec::from_iter(bundles.filter_map(|keys| Some((keys, rows.split_off(..keys.len())?))));
@@ -119,6 +129,10 @@ impl Table for Spool {
 
     fn bounds(&self) -> Option<[Position; 2]> {
         self.slabs().values().flatten().filter_map(|bundle| bundle.bounds).reduce(around_both)
+    }
+
+    fn types(&self) -> Types {
+        self.types.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Meanwhile the next slab is unpacked, and the last is freed. `work` must not read this spool.
