@@ -178,6 +178,7 @@ impl Tree {
             tiles: self.tiles,
             rounds: self.rounds,
             tile_us: self.tile_us,
+            input_bytes: 0,
             output_bytes: 0,
             widest: self.widest,
             flips: self.flips,

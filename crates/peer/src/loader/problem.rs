@@ -134,9 +134,9 @@ impl Problem for WithRule {
         self.ruled.file().bytes_to_start() + self.ruled.bytes_to_start()
     }
 
-    fn bytes_to_plan(&self, _: u64) -> u64 {
+    fn bytes_to_plan(&self, to_read: u64) -> u64 {
         let is_divided = self.divides && is_divided(self.ruled.file());
-        if is_divided { self.ruled.bytes_to_start() } else { self.bytes_to_start() }
+        if is_divided { to_read / READING_PER_PLANNING } else { self.bytes_to_start() }
     }
 }
 

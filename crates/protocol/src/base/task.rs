@@ -103,6 +103,8 @@ pub enum Order {
     Output(Name, Output),
     /// Other work has ended or come. More threads count at once, and any other change from the presolve's next step.
     Means(Means),
+    /// For a long task that the planner runs itself. With none it leaves those to others.
+    TaskThreads(usize),
     /// Say that you are [alive](Report::Alive).
     Ping,
     /// Stop after the current node, or step of presolve.

@@ -225,6 +225,10 @@ in_beats! {
     reserve_wait = 3 / 10;
     /// A helper keeps a block for this long after its last use, which outlasts a planner's work between two batches.
     block_kept = 30;
+    /// As many bytes of tasks may be on their way to a site as have arrived there in this time, which is a few round trips.
+    task_queue = 1 / 5;
+    /// A deputy asks its planner this often for the outputs that it lacks.
+    deputys_question = 3;
     /// A task that has run for this long gets a second copy on an idle machine. A death then costs no more.
     dear_task = 3;
     /// How long a job runs on a thread that another job is waiting for. Each switch rebuilds a cursor.

@@ -95,6 +95,8 @@ pub const LARGEST_OUTPUT: usize = MAX_MESSAGE_BYTES / 2;
 pub const LARGEST_ENCLOSED_BLOCK: usize = 1 << 20;
 /// So does any of this size, since a name and a request would be no cheaper.
 pub const SMALL_BLOCK_BYTES: usize = 2 << 10;
+/// A longer one takes a while to arrive. So a helper sends one at a time, and holds its task until then.
+pub const SMALL_OUTPUT_BYTES: usize = 256 << 10;
 /// Outputs that are passed on together fill messages of about this size.
 pub const OUTPUT_BATCH_BYTES: usize = 64 << 10;
 /// A file that takes this many MiB to read takes about a second too. Only those who work on it parse it (journal/large-jobs.md).
@@ -119,6 +121,9 @@ pub const TREES_IN_FLIGHT: u64 = 8 << 20;
 pub const TREES_IN_FLIGHT_AT_FIRST: u64 = 8;
 /// A large job's trees that a peer keeps, to patch from. A planner has a few askers, each at a tree of its own.
 pub const BASES: usize = 4;
+/// A patch that changes more bytes is compressed instead, at this level, on the protocol's thread.
+pub const MOST_LISTED_FLIPS: usize = 1 << 18;
+pub const PATCH_LEVEL: i32 = 1;
 /// A tree is a bit for each vertex, and a packed file over ten bytes.
 pub const FILE_BYTES_PER_TREE_BYTE: u32 = 80;
 /// Files that are read back side by side after a boot. The host has threads to spare beside them, for votes.
@@ -314,6 +319,12 @@ pub const SLOW_TASK_FACTOR: u32 = 2;
 pub const ABROAD_BYTES_PER_SECOND: f64 = 1e6;
 /// And if those that its site lacks come to no more than this for each second of the batch. So an LP's short batches stay at home.
 pub const ABROAD_BLOCK_BYTES_PER_SECOND: f64 = 5e6;
+/// Of tasks on their way to another site, unless more have just arrived there. It is what a slow link holds, for two round trips.
+pub const TASK_BYTES_ABROAD: usize = 2 * IN_FLIGHT_ABROAD;
+/// The same within a site. A machine sends that many in a few tens of milliseconds.
+pub const TASK_BYTES_AT_HOME: usize = 16 << 20;
+/// A task that so many helpers have given back is left to its planner. Its output may be too long to travel.
+pub const MOST_RETURNS: u32 = 3;
 /// A helper takes no task unless it has so many times the memory of its blocks. A graph grows about that much as it is decoded.
 pub const MEMORY_PER_TASK_BYTE: u64 = 16;
 /// And keeps this much for each that it runs, however small its blocks: its tables may be filled before it can be stopped.

@@ -303,6 +303,7 @@ impl Inbox {
                         self.needs_new_slice.set(true);
                     }
                 }
+                Order::TaskThreads(threads) => self.board.limit_long_tasks(threads),
                 Order::Ping => line.report(Report::Alive),
                 Order::Yield => self.yielding.set(true),
                 Order::Abort => self.aborted.set(true),

@@ -152,6 +152,29 @@ impl Downloads {
         }
     }
 
+    pub fn awaits_piece(&self, job: JobId, blob: BlobId, number: u32) -> bool {
+        self.active
+            .get(&(job, blob))
+            .is_some_and(|it| it.pieces.as_ref().is_some_and(|it| it.contains_key(&number)))
+    }
+
+    /// It has come another way.
+    pub fn drop_piece(&mut self, job: JobId, blob: BlobId, number: u32) {
+        let Some(download) = self.active.get_mut(&(job, blob)) else { return };
+        if download.pieces.as_mut().is_some_and(|pieces| pieces.remove(&number).is_some()) {
+            let is_other = |index: &u32| index / CHUNKS_PER_PIECE != number;
+            download.lost.retain(is_other);
+            download.chunks.retain(|index, _| is_other(index));
+            download.in_flight.retain(|index, _| is_other(index));
+        }
+    }
+
+    /// Of all that have offered it.
+    pub fn only_site_with(&self, job: JobId, blob: BlobId) -> Option<Site> {
+        let Download { sources, origin, .. } = self.active.get(&(job, blob))?;
+        sources.iter().all(|source| source.site == *origin).then_some(*origin)
+    }
+
     pub fn has_source(&self, job: JobId, blob: BlobId) -> bool {
         self.active.get(&(job, blob)).is_some_and(|download| !download.sources.is_empty())
     }

@@ -28,6 +28,8 @@ pub fn can_wait(job: &Job, overlay: &Overlay, out: &Outbox) -> bool {
     let is_near = planner.is_some_and(|planner| planner.site == out.me().site);
     let gap = match planner {
         _ if is_used_here(job, out) => return false,
+        // It would be of no use yet, and would take the file's place on the link.
+        _ if job.fit.is_large() && !job.file.is_held() => return true,
         // It is on the way between the gateways and a leaf.
         _ if is_near && overlay.has_relays(out) && !overlay.is_leaf() => return false,
         _ if !is_gateway => out.timing.draft_gap(),

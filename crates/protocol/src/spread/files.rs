@@ -1,5 +1,6 @@
 //! Which of a job's files and blocks this peer fetches and how soon, and how it serves those that it has.
 
+use super::crossing;
 use super::download::{Downloads, Need, Purpose};
 use super::drafts::is_used_here;
 use crate::base::holder::Holder;
@@ -16,6 +17,8 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub struct Files {
     downloads: Downloads,
+    /// From [partners](crossing).
+    sideways: Downloads,
     /// A client that was waiting for a job's file is likely to ask again until then.
     awaited_until: BTreeMap<JobId, Time>,
     /// Asked for before they had come, or while they were only on the disk. Unanswered, each would cost its asker a timeout.
@@ -34,13 +37,10 @@ impl Files {
     pub fn on_file_offer(&mut self, from: PeerId, job: &Job, out: &Outbox) {
         if job.wants_file() {
             self.downloads.offer(job.id, job.spec.file, from, out);
-            self.fetch_pieces(job);
-        }
-    }
-
-    fn fetch_pieces(&mut self, job: &Job) {
-        if job.fit.is_large() {
-            self.downloads.fetch_pieces(job.id, job.spec.file, || job.wanted_pieces());
+            if job.fit.is_large() {
+                // Which ones is decided in the job's turn.
+                self.downloads.fetch_pieces(job.id, job.spec.file, Vec::new);
+            }
         }
     }
 
@@ -109,14 +109,22 @@ impl Files {
                 out.send(to, Body::Chunk { job: id, blob, index, bytes: bytes.clone().into() });
             }
         }
-        let Some(whole) = self.downloads.on_chunk(id, blob, index, bytes, out) else { return false };
+        let sideways = self.sideways.is_under_way(id, blob).then(|| bytes.clone());
+        let sideways = sideways.and_then(|bytes| self.sideways.on_chunk(id, blob, index, bytes, out));
+        let Some(whole) = self.downloads.on_chunk(id, blob, index, bytes, out).or(sideways) else {
+            return false;
+        };
         let is_block = jobs.blocks.wanted().contains_key(&(id, blob));
         if is_block {
             jobs.blocks.keep(id, blob, Block::new(whole.to_vec()), out);
         }
         let Some(job) = jobs.wake(id) else { return true };
         if is_in_pieces(blob, job) {
-            job.on_piece(index / CHUNKS_PER_PIECE, whole);
+            let number = index / CHUNKS_PER_PIECE;
+            [&mut self.downloads, &mut self.sideways]
+                .into_iter()
+                .for_each(|it| it.drop_piece(id, blob, number));
+            job.on_piece(number, whole);
             return true;
         } else if blob == job.spec.file {
             job.file.receive(whole.clone());
@@ -129,7 +137,7 @@ impl Files {
     }
 
     /// Ranks or drops the job's downloads, and serves what it has just read.
-    pub(super) fn advance_job(&mut self, job: &mut Job, out: &mut Outbox) {
+    pub(super) fn advance_job(&mut self, job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
         let is_forgotten = job.verdict().mark().is_forgotten();
         let lacks_file = !job.file.is_held() && !is_forgotten;
         let holds_up_answers = job.acknowledged.awaits_copies || !job.was_stored_twice();
@@ -151,7 +159,6 @@ impl Files {
         let solved_in = job.hints.presolver(out).map(|holder| holder.site);
         let purpose = Purpose { need, is_idle_plan: false, is_spare_file: !is_awaited, solved_in };
         self.downloads.rank(job.id, job.spec.file, purpose, out);
-        self.fetch_pieces(job);
         let need = match job.plans.awaits_search() {
             true => Need::Work,
             false if is_used_here(job, out) => Need::OwnDraft,
@@ -173,6 +180,9 @@ impl Files {
         }
         if job.file.is_held() || is_forgotten {
             self.downloads.cancel(job.id, job.spec.file);
+        }
+        if job.fit.is_large() {
+            crossing::fetch_pieces(job, [&mut self.downloads, &mut self.sideways], overlay, out);
         }
         self.downloads.keep_only(job.id, [Some(job.spec.file), plan.map(|(plan, _)| plan)]);
         self.chunks_owed.entry(job.id).and_modify(|owed| owed.retain(|&owed| !serve(owed, job, out)));
@@ -211,6 +221,7 @@ impl Files {
             Need::Presolve | Need::Work | Need::OwnDraft | Need::Draft => is_idle_plan && plans,
         };
         self.downloads.advance(must_wait, overlay, out);
+        self.sideways.advance(|_| false, overlay, out);
     }
 }
 

@@ -12,6 +12,7 @@ use stopped::Stopped;
 
 mod catalog;
 pub mod catch_up;
+mod crossing;
 mod download;
 mod drafts;
 mod excerpts;
@@ -27,7 +28,7 @@ mod trees;
 pub use catalog::{summary, takes_ends_on_trust};
 pub use files::Files;
 pub use gossip::tell_all;
-pub use outputs::send_wanted;
+pub use outputs::{rescuer, send_wanted};
 pub use solutions::{flood_solution, send_solution};
 pub use trees::send_verdict;
 
@@ -123,7 +124,7 @@ impl Spread {
         send_second_copies(job, overlay, out);
         outputs::send_outputs(job, overlay, out);
         job.plans.is_put_off = drafts::can_wait(job, overlay, out);
-        self.files.advance_job(job, out);
+        self.files.advance_job(job, overlay, out);
         self.stopped.exchange(job, out);
         trees::exchange(job, overlay, out);
         is_waiting | self.catalog.fetch_verdict(job, overlay, out) | patches::exchange(job, overlay, out)

@@ -9,7 +9,7 @@ use crate::base::holder::Holder;
 use crate::base::message::{Body, Tasks};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::NamedOutput;
-use crate::base::tuning::OUTPUT_BATCH_BYTES;
+use crate::base::tuning::{OUTPUT_BATCH_BYTES, SMALL_OUTPUT_BYTES};
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
 use crate::{JobId, PeerId};
@@ -44,11 +44,17 @@ pub fn send_outputs(job: &mut Job, overlay: &Overlay, out: &mut Outbox) {
         None
     };
     let Some((to, boot)) = receiver else { return };
-    send(to, job.id, holder.boot(), outputs.take_news_for(boot), out);
+    // A large job's deputy has them already, and a whole fleet's long ones would hold up the tasks that are left.
+    let sends_all = !job.fit.is_large()
+        || holder == Holder::me(out)
+        || overlay.gateway_since().is_some() && !out.is_abroad(to);
+    let news =
+        outputs.take_news_for(boot).filter(|(_, output)| sends_all || output.len() <= SMALL_OUTPUT_BYTES);
+    send(to, job.id, holder.boot(), news, out);
 }
 
 /// The gateway that would rescue this peer's presolve, with its boot.
-fn rescuer(overlay: &Overlay, out: &Outbox) -> Option<(PeerId, u32)> {
+pub fn rescuer(overlay: &Overlay, out: &Outbox) -> Option<(PeerId, u32)> {
     let gateway = overlay.gateways().filter(|&peer| peer != out.me()).min_by_key(|&peer| out.is_abroad(peer));
     let member = overlay.roster.get(gateway?)?;
     Some((member.peer, Holder::new(member.peer.site, member.incarnation).boot()))
@@ -56,9 +62,16 @@ fn rescuer(overlay: &Overlay, out: &Outbox) -> Option<(PeerId, u32)> {
 
 /// Those of these tasks' outputs that earlier jobs or planners have left here, for the planner of that boot.
 pub fn send_wanted(to: PeerId, job: JobId, boot: u32, tasks: &[Name], jobs: &mut Jobs, out: &mut Outbox) {
+    let me = out.me();
     let reused = |&task: &Name| Some((task, jobs.cache.reuse(task, job, out)?.to_vec().into()));
     send(to, job, boot, Vec::from_iter(tasks.iter().filter_map(reused)).into_iter(), out);
     if let Some(job) = jobs.wake(job) {
+        // Any other peer sends these by itself, to each new planner.
+        if let Some(held) = job.plans.outputs().filter(|_| job.hints.presolver(out) == Some(Holder::me(out)))
+        {
+            let held = tasks.iter().filter_map(|&task| Some((task, held.get(task)?.to_vec().into())));
+            send(to, job.id, boot, held.filter(|_| to != me), out);
+        }
         job.output_store.ask(tasks, (to, boot));
     }
 }

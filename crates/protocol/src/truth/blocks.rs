@@ -52,9 +52,15 @@ impl Blocks {
         self.whole.retain(|key, _| key.0 != job);
     }
 
+    /// Those that no task reads now. A task may have left much on one.
+    pub fn forget_unused(&mut self) {
+        self.whole.retain(|_, (block, _)| block.is_shared());
+    }
+
     /// Once a beat.
     pub fn review(&mut self, is_presolved: impl Fn(JobId) -> bool, out: &Outbox) {
         let timing = out.timing;
+        self.whole.values_mut().filter(|(block, _)| block.is_shared()).for_each(|it| it.1 = out.now());
         self.whole.retain(|&(job, _), (_, used)| is_presolved(job) && out.since(*used) < timing.block_kept());
         self.wanted.retain(|&(job, _), wish| is_presolved(job) && out.since(wish.used) < timing.lease());
     }

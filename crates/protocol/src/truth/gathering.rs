@@ -26,6 +26,19 @@ pub struct Gathering {
     has_failed: bool,
 }
 
+/// Of the file.
+#[derive(Clone, Copy)]
+pub enum End {
+    First,
+    Last,
+}
+
+impl End {
+    pub fn other(self) -> Self {
+        if matches!(self, Self::First) { Self::Last } else { Self::First }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     /// An earlier boot may have left some.
@@ -50,11 +63,13 @@ impl Gathering {
         }
     }
 
-    /// The next few to fetch, by their numbers.
-    pub fn wanted(&self) -> Vec<(u32, BlobId)> {
+    /// The next few to fetch, by their numbers, from that end.
+    pub fn wanted(&self, end: End) -> Vec<(u32, BlobId)> {
         let (mut wanted, (most_bytes, most)) = (Vec::<(u32, BlobId)>::new(), PIECES_IN_TRANSIT);
         let mut bytes: u32 = self.unwritten.values().map(|(piece, _)| piece.len() as u32).sum();
-        for (number, &(_, piece)) in (0..).zip(&self.manifest.pieces).skip(self.done) {
+        let mut left = self.done..self.manifest.pieces.len();
+        while let Some(number) = if matches!(end, End::First) { left.next() } else { left.next_back() } {
+            let (number, piece) = (number as u32, self.manifest.pieces[number].1);
             if self.stage != Stage::Fetching
                 || bytes >= most_bytes
                 || wanted.len() + self.unwritten.len() >= most
@@ -66,6 +81,12 @@ impl Gathering {
             }
         }
         wanted
+    }
+
+    /// For a peer that follows behind this one: a piece's bytes, or else the key of its own that it is stored under.
+    pub(super) fn piece(&self, piece: BlobId) -> Option<Result<&Bytes, Key>> {
+        let stored = || self.found.get(&piece.digest).filter(|key| matches!(key, Key::Piece(..)));
+        self.unwritten.get(&piece.digest).map(|(bytes, _)| Ok(bytes)).or_else(|| Some(Err(*stored()?)))
     }
 
     fn lacks(&self, piece: BlobId) -> bool {

@@ -36,6 +36,7 @@ pub use cache::Held;
 pub use checkpoints::Checkpoint;
 pub use disk::{JobRecord, SavePoint};
 pub use fit::{Admission, Fit};
+pub use gathering::End;
 pub use hints::Portion;
 pub use hints::{Hints, Restrictions};
 pub use job::{Alone, Job};

@@ -40,7 +40,8 @@ pub struct Synthetic {
     pub tiles: u64,
     pub rounds: u64,
     pub tile_us: u64,
-    /// Their outputs are padded to this size.
+    /// Each has a block of its own of this size, and its output is padded to the next.
+    pub input_bytes: u64,
     pub output_bytes: u64,
     /// With any, one tile in 32 is so many times the work, and wants as many threads. Each then says how long it takes.
     pub widest: u64,
@@ -65,6 +66,7 @@ impl Synthetic {
             tiles: 0,
             rounds: 1,
             tile_us: 0,
+            input_bytes: 0,
             output_bytes: 0,
             widest: 0,
             flips: 0,
@@ -96,6 +98,7 @@ impl Synthetic {
                 "tiles" => (&mut tree.tiles, 4096),
                 "rounds" => (&mut tree.rounds, 1000),
                 "tile_us" => (&mut tree.tile_us, 1_000_000),
+                "input_bytes" => (&mut tree.input_bytes, 8 << 20),
                 "output_bytes" => (&mut tree.output_bytes, 8 << 20),
                 "flips" => (&mut tree.flips, 1 << 20),
                 "widest" => (&mut tree.widest, 64),
@@ -180,6 +183,9 @@ impl fmt::Display for Synthetic {
         write!(f, "{MAGIC} nodes={nodes} seed={seed} pace_us={pace_us} improvements={improvements} ")?;
         if self.tiles > 0 {
             write!(f, "tiles={} rounds={} tile_us={} ", self.tiles, self.rounds, self.tile_us)?;
+        }
+        if self.input_bytes > 0 {
+            write!(f, "input_bytes={} ", self.input_bytes)?;
         }
         if self.output_bytes > 0 {
             write!(f, "output_bytes={} ", self.output_bytes)?;

@@ -33,7 +33,10 @@ impl Tiled {
             let micros = width * (tree.tile_us / 2 + mix(tree.seed ^ tile) % tree.tile_us.max(1));
             let words = [micros, tile, tree.seed].into_iter().chain((width > 1).then_some(width));
             let own = Block::new(words.chain([tree.output_bytes]).flat_map(u64::to_le_bytes).collect());
-            let task = Task::new(Synthetic::TASK, vec![shared.clone(), own]).reusable(self.round == 0);
+            let place =
+                (tree.input_bytes > 0).then(|| noise(mix(tile) ^ self.round, tree.input_bytes).collect());
+            let inputs = [shared.clone()].into_iter().chain(place.map(Block::new)).chain([own]);
+            let task = Task::new(Synthetic::TASK, inputs.collect()).reusable(self.round == 0);
             task.wanting(width as usize).lasting(Duration::from_secs(width.min(tree.widest)))
         };
         (0..tree.tiles).map(task).collect()
@@ -55,7 +58,7 @@ impl Presolver for Tiled {
             return Ok(Slice::Paused);
         };
         // A simulated planner would finish a wide tile in one step.
-        let outputs = match self.tree.widest > 0 && context.helpers() > 0 {
+        let outputs = match self.tree.widest > 1 && context.helpers() > 0 {
             true => batch.outputs().or_else(|| {
                 nap(self.tree.tile_us.min(NAP_MICROS), &|| context.interrupted());
                 None

@@ -2,6 +2,7 @@
 //!
 //! A planner never waits. While an output is missing it runs that task itself, whoever else has it, and gives up if the
 //! output comes first. So a board that nobody attends gives the same outputs, and a lost one costs only its task's time.
+//! Only its peer can tell it to leave long tasks to others, and then answers for them.
 
 use super::{Name, Output, Runner, Task};
 use crate::Failure;
@@ -9,6 +10,10 @@ use crate::flaws::{Flaw, is_planted};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+/// Between looks at the orders, while others run the tasks.
+const NAP: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct Board {
@@ -23,6 +28,8 @@ struct State {
     /// `None` while nobody attends.
     notices: Option<Vec<Notice>>,
     serial: u64,
+    /// See [`Board::limit_long_tasks`].
+    most_threads: Option<usize>,
 }
 
 struct Posted {
@@ -73,7 +80,13 @@ impl Board {
 
     /// Until it is attended again.
     pub fn leave(&self) {
-        self.lock().notices = None;
+        let mut state = self.lock();
+        (state.notices, state.most_threads) = (None, None);
+    }
+
+    /// The planner runs a task that has a [guess](Task::lasting) on so many threads at most. With none it only waits for it.
+    pub fn limit_long_tasks(&self, threads: usize) {
+        self.lock().most_threads = Some(threads);
     }
 
     pub fn take_notices(&self) -> Vec<Notice> {
@@ -125,6 +138,14 @@ impl Batch {
     ) -> Result<Option<Vec<Output>>, Failure> {
         if let Some(task) = self.last_missing() {
             let board = &self.board;
+            let most = board.lock().most_threads.filter(|_| task.guess().is_some());
+            if most == Some(0) {
+                if !interrupted() {
+                    std::thread::sleep(NAP);
+                }
+                return Ok(self.outputs());
+            }
+            let task = task.clone().wanting(task.threads().min(most.unwrap_or(usize::MAX)));
             board.tell(&mut board.lock(), Notice::Began(task.name()));
             if let Some(output) = run(&task, &|| interrupted() || board.output(&task).is_some())? {
                 board.deliver(task.name(), output.clone());

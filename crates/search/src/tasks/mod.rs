@@ -74,6 +74,11 @@ impl Block {
         &self.0.bytes
     }
 
+    /// Whether anything else holds it, such as a task that runs.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     /// All tasks of one machine that share the block share one decoding. `None` if the first made another type.
     pub fn decoded<T: Any + Send + Sync>(&self, decode: impl FnOnce(&[u8]) -> T) -> Option<&T> {
         self.0.decoded.get_or_init(|| Arc::new(decode(self.bytes()))).downcast_ref()

@@ -160,3 +160,22 @@ fn a_job_that_was_proved_long_ago_is_copied_to_an_empty_disk() {
     assert_eq!(fleet.intact_copies(job, 0), 3);
     assert!(fleet.log.iter().all(|(.., seen)| !matches!(seen, Sighting::Misbehaved(_))));
 }
+
+#[test]
+fn it_leaves_its_site_over_two_links_at_once_and_waits_for_no_dead_site() {
+    let seconds = [false, true].map(|is_one_dead| {
+        let mut fleet = fleet(3, 1);
+        let (start, job) = (fleet.world.now(), fleet.submit(0, 0..1)[0]);
+        if is_one_dead {
+            fleet.wait(0.5);
+            fleet.world.crash(2, Damage::None);
+        }
+        while fleet.have_stored(&[1], Key::File(job)) == 0 {
+            fleet.step();
+        }
+        assert!(fleet.files_sent_abroad() < 2.1, "{}", fleet.files_sent_abroad());
+        (fleet.world.now() - start).as_secs_f64()
+    });
+    // One link takes 2.85 s.
+    assert!(seconds[0] < 2.0 && seconds[1] < 3.3, "{seconds:?}");
+}

@@ -11,6 +11,7 @@ mod detours;
 mod drafting;
 mod easy_jobs;
 mod ending;
+mod feeding;
 mod flaws;
 mod fleet_shares;
 mod forgetting;

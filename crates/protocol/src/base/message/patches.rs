@@ -1,6 +1,6 @@
 //! A large job's trees travel as their differences from one that the receiver has.
 
-use crate::base::tuning::MAX_MESSAGE_BYTES;
+use crate::base::tuning::{MAX_BLOB_BYTES, MOST_LISTED_FLIPS, PATCH_LEVEL};
 use crate::base::verdict::{Mark, Verdict};
 use crate::{Digest, JobId, PeerId};
 use search::flaws::{Flaw, is_planted};
@@ -29,22 +29,25 @@ pub struct Patched {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Patch {
     length: u32,
-    /// Before each byte that differs, how many do not. `None` if the bytes are the whole.
+    /// Before each byte that differs, how many do not. `None` if too many differ to list them.
     gaps: Option<Vec<u32>>,
-    /// The bits that differ in each. They are mostly single ones, and so compress well.
+    /// The bits that differ in each, or else in all bytes, under zstd. So a tree may be longer than a message.
     bytes: ByteBuf,
 }
 
 impl Patch {
     pub fn between(old: &[u8], new: &[u8]) -> Self {
         let flips = new.iter().zip(old.iter().chain(std::iter::repeat(&0))).map(|(new, old)| new ^ old);
-        let (length, mut next) = (new.len() as u32, 0);
+        let (length, most, mut next) = (new.len() as u32, MOST_LISTED_FLIPS.min(new.len() / 2), 0);
         let gap = |(at, flip): (u32, u8)| (at - std::mem::replace(&mut next, at + 1), flip);
-        let (gaps, bytes): (Vec<u32>, Vec<u8>) = (0..).zip(flips).filter(|it| it.1 != 0).map(gap).unzip();
-        match 2 * bytes.len() < new.len() {
-            true => Self { length, gaps: Some(gaps), bytes: bytes.into() },
-            false => Self { length, gaps: None, bytes: new.to_vec().into() },
+        let listed = (0..).zip(flips.clone()).filter(|it| it.1 != 0).map(gap).take(most + 1);
+        let (gaps, bytes): (Vec<u32>, Vec<u8>) = listed.unzip();
+        if bytes.len() <= most {
+            return Self { length, gaps: Some(gaps), bytes: bytes.into() };
         }
+        let packed =
+            zstd::bulk::compress(&Vec::from_iter(flips), PATCH_LEVEL).expect("memory takes any write");
+        Self { length, gaps: None, bytes: packed.into() }
     }
 
     /// About what it takes in a message.
@@ -54,8 +57,12 @@ impl Patch {
 
     /// `None` if it makes no sense.
     pub fn apply(self, old: &[u8]) -> Option<Vec<u8>> {
-        let Some(gaps) = self.gaps else { return Some(self.bytes.into_vec()) };
-        let length = Some(self.length as usize).filter(|&length| length <= MAX_MESSAGE_BYTES)?;
+        let length = Some(self.length as usize).filter(|&length| length <= MAX_BLOB_BYTES)?;
+        let Some(gaps) = self.gaps else {
+            let mut new = zstd::bulk::decompress(&self.bytes, length).ok().filter(|it| it.len() == length)?;
+            new.iter_mut().zip(old).for_each(|(new, old)| *new ^= old);
+            return Some(new);
+        };
         let (mut new, mut next) = (old.to_vec(), 0);
         new.resize(length, 0);
         for (gap, flip) in gaps.into_iter().zip(self.bytes).skip(is_planted(Flaw::PatchesDropAByte).into()) {
@@ -74,7 +81,15 @@ fn a_patch_makes_the_new_of_the_old_whatever_their_lengths_and_is_short_if_they_
     let all = [Vec::new(), noise(1, 4000), noise(1, 5000), noise(2, 5000), vec![0; 6000], alike];
     for (old, new) in all.iter().flat_map(|old| all.iter().map(move |new| (old, new))) {
         let patch = Patch::between(old, new);
-        assert!(patch.bytes() <= new.len() && patch.apply(old).as_ref() == Some(new));
+        assert!(patch.bytes() <= new.len() + 16 && patch.apply(old).as_ref() == Some(new));
     }
     assert_eq!(Patch::between(&all[2], &all[5]).bytes(), 8);
+}
+
+#[test]
+fn a_tree_of_a_byte_a_vertex_may_be_longer_than_a_message() {
+    use crate::base::tuning::MAX_MESSAGE_BYTES;
+    let tree = Vec::from_iter((0..MAX_MESSAGE_BYTES as u64 + 1).map(|at| 1 + search::mix(at) as u8 % 4));
+    let patch = Patch::between(&[], &tree);
+    assert!(patch.bytes() < MAX_MESSAGE_BYTES / 2 && patch.apply(&[]) == Some(tree));
 }

@@ -17,6 +17,8 @@ pub enum Tasks {
     Ask {
         threads: u32,
         held: Vec<Name>,
+        /// Those of them whose blocks have yet to come.
+        awaited: Vec<Name>,
         returned: Vec<Name>,
     },
     /// From the planner of this boot.
@@ -30,7 +32,7 @@ pub enum Tasks {
     Withdraw(Name),
     /// The planner of this boot has them, or is being sent them.
     Outputs(u32, Vec<NamedOutput>),
-    /// The planner of this boot asks for those that earlier jobs have left, or that are only on the disk.
+    /// The planner of this boot asks for those that earlier jobs or planners have left.
     WantOutputs(u32, Vec<Name>),
     /// To the planner's deputy, a few times a beat.
     Appointment(Appointment),

@@ -23,6 +23,8 @@ pub struct Deputy {
     /// As the presolve was last seen to have them. It may be paused.
     pub generation: u32,
     pub helpers: usize,
+    /// As the gateway that would rescue the presolve, it is sent every output anyway.
+    pub is_rescuer: bool,
 }
 
 pub struct Duty {
@@ -33,8 +35,8 @@ pub struct Duty {
 }
 
 impl Deputies {
-    pub fn of(&self, job: JobId) -> Option<PeerId> {
-        self.appointed.get(&job).map(|deputy| deputy.peer)
+    pub fn needing_outputs(&self, job: JobId) -> Option<PeerId> {
+        self.appointed.get(&job).filter(|deputy| !deputy.is_rescuer).map(|deputy| deputy.peer)
     }
 
     pub fn duty(&self) -> Option<JobId> {

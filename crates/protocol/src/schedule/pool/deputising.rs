@@ -15,6 +15,7 @@ use crate::base::message::{Appointment, Body, Subtree, Tasks};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{HELPERS_FOR_A_DEPUTY, HELPERS_TO_KEEP_A_DEPUTY};
 use crate::overlay::Overlay;
+use crate::spread::rescuer;
 use crate::truth::{Job, Jobs};
 use crate::{Note, Order, PeerId};
 use std::collections::BTreeMap;
@@ -41,7 +42,14 @@ impl Pool {
             let Some(mut deputy) = stays.map(|it| Deputy { generation, helpers, ..*it }).or_else(|| {
                 former.iter().for_each(|it| out.send(it.peer, Body::Tasks(id, Tasks::Dismissal)));
                 let peer = next_candidate(job, former.as_ref().map(|it| it.peer), overlay, out)?;
-                let new = Deputy { peer, heard: out.now(), next_call: out.now(), generation, helpers };
+                let new = Deputy {
+                    peer,
+                    heard: out.now(),
+                    next_call: out.now(),
+                    generation,
+                    helpers,
+                    is_rescuer: false,
+                };
                 is_worth_it.then_some(new)
             }) else {
                 continue;
@@ -54,6 +62,7 @@ impl Pool {
                     Appointment { boot: out.config().boot(), generation, helpers: helpers as u32, leases };
                 out.send(deputy.peer, Body::Tasks(id, Tasks::Appointment(appointment)));
             }
+            deputy.is_rescuer = rescuer(overlay, out).is_some_and(|(peer, _)| peer == deputy.peer);
             self.deputies.appointed.insert(id, deputy);
         }
     }
@@ -103,12 +112,13 @@ impl Pool {
     /// It runs beside any other work, on one thread unless the fleet can spare the machine. Returns whether this peer has such a duty.
     pub(super) fn deputise(&mut self, jobs: &mut Jobs, out: &mut Outbox) -> bool {
         let Some(duty) = &self.deputies.duty else { return false };
-        let (id, helpers) = (duty.job, duty.appointment.helpers as usize);
+        let (id, planner, helpers) = (duty.job, duty.planner, duty.appointment.helpers as usize);
         let Some(job) = jobs.get(id).filter(|job| self.may_deputise(job)) else {
             self.deputies.duty = None;
             return false;
         };
         self.standby = Some(id);
+        self.exchange.dispatches.entry(id).and_modify(|it| it.catch_up_with(planner, out));
         let threads = if has_machine_to_itself(job, helpers, out) { out.threads() } else { 1 };
         let wanted = within_memory(job, threads, helpers, out);
         for slot in self.workers.iter_mut().filter(|slot| slot.state() == State::Standby) {

@@ -5,14 +5,14 @@ use super::means::has_machine_to_itself;
 use super::task::{Errand, Task};
 use super::tasks::Exchange;
 use super::tasks::dispatch::Dispatch;
-use super::tasks::errands::Errands;
+use super::tasks::errands::{Errands, send_output};
 use super::tasks::offers::offer_at_home;
 use super::workers::{Slot, State};
 use crate::base::bookmark;
-use crate::base::message::{Body, Tasks};
+use crate::base::message::Tasks;
 use crate::base::outbox::Outbox;
 use crate::base::task::Work;
-use crate::base::tuning::LARGEST_OUTPUT;
+use crate::base::tuning::{LARGEST_OUTPUT, SMALL_OUTPUT_BYTES};
 use crate::overlay::Overlay;
 use crate::spread::send_wanted;
 use crate::truth::{Job, Jobs};
@@ -49,9 +49,9 @@ impl Pool {
                 errands.entry((id, from)).and_modify(|errands| errands.withdraw(name));
                 self.abort_errand(id, name, from, out);
             }
-            Tasks::Ask { threads, held, returned } => {
+            Tasks::Ask { .. } => {
                 if let Some(dispatch) = dispatches.get_mut(&id) {
-                    dispatch.on_ask(from, threads as usize, &held, &returned, out);
+                    dispatch.on_ask(from, message, out);
                 }
             }
             Tasks::Outputs(boot, outputs) => {
@@ -130,8 +130,11 @@ impl Pool {
         let is_own = planner == out.me();
         match output.filter(|output| is_own || output.len() <= LARGEST_OUTPUT) {
             Some(output) => {
-                if !is_own {
+                if !is_own && output.len() <= SMALL_OUTPUT_BYTES {
                     send_output(planner, job.id, boot, name, &output, out);
+                } else if !is_own {
+                    let errands = self.exchange.errands.entry((job.id, planner));
+                    errands.or_insert_with(|| Errands::new(out)).send_in_turn(boot, name, output.clone());
                 }
                 self.on_output(job, name, output, (out.me(), boot), out);
             }
@@ -157,12 +160,19 @@ impl Pool {
         out: &mut Outbox,
     ) {
         let (author, boot) = from;
-        if self.exchange.dispatches.get_mut(&job.id).is_some_and(|it| it.close(name, Some(author), out)) {
+        if self
+            .exchange
+            .dispatches
+            .get_mut(&job.id)
+            .is_some_and(|it| it.close(name, Some((author, output.len())), out))
+        {
             let planners = self.workers.iter().filter(|slot| slot.job == job.id && slot.task.is_planner());
             planners.for_each(|slot| slot.order(Order::Output(name, output.clone()), out));
             self.abort_errand(job.id, name, out.me(), out);
             out.stats.tasks += u64::from(self.standby != Some(job.id));
-            if let Some(deputy) = self.deputies.of(job.id).filter(|_| output.len() <= LARGEST_OUTPUT) {
+            if let Some(deputy) =
+                self.deputies.needing_outputs(job.id).filter(|_| output.len() <= LARGEST_OUTPUT)
+            {
                 send_output(deputy, job.id, out.config().boot(), name, &output, out);
             }
         }
@@ -198,6 +208,7 @@ impl Pool {
                 |slot: &Slot| slot.job == job && slot.task.errand().is_some_and(|it| it.planner == planner);
             out.since(errands.invited) < out.timing.lease()
                 || self.workers.any(is_running)
+                || errands.is_sending()
                 || (errands.has_queue() && out.since(errands.invited) < out.timing.block_kept())
         });
         let mut blocks = std::mem::take(&mut jobs.blocks);
@@ -274,6 +285,7 @@ impl Pool {
             }
             is_planned
         });
+        self.limit_planners_tasks(on_beat, jobs, out);
         // A job that is drawn earlier takes the threads of later ones, as their tasks end.
         let is_errand =
             |slot: &Slot| slot.is_active() && slot.task.errand().is_some_and(|it| it.planner != out.me());
@@ -300,6 +312,22 @@ impl Pool {
             jobs.hints_mut(id)
                 .into_iter()
                 .for_each(|hints| hints.invited = hints.invited.max(Some(errands.invited)));
+        }
+    }
+
+    /// A large job's planner that ran a long task itself would neither post nor collect meanwhile, and might run out of memory.
+    fn limit_planners_tasks(&mut self, on_beat: bool, jobs: &Jobs, out: &mut Outbox) {
+        for slot in self.workers.iter_mut() {
+            let is_standby = slot.state() == State::Standby;
+            let Task::Presolve { means, told, .. } = &mut slot.task else { continue };
+            let is_due = on_beat || told.task_threads.is_none();
+            let Some(job) = jobs.get(slot.job).filter(|job| is_due && job.fit.is_large()) else { continue };
+            let is_stranded = || self.exchange.dispatches.get(&job.id).is_some_and(|it| it.is_stranded(out));
+            let waits = has_machine_to_itself(job, means.helpers, out) && (is_standby || !is_stranded());
+            let threads = if waits { 0 } else { means.threads };
+            if told.task_threads.replace(threads) != Some(threads) {
+                slot.order(Order::TaskThreads(threads), out);
+            }
         }
     }
 
@@ -352,10 +380,6 @@ impl Pool {
             || (is_owed && self.take_from_searches(jobs, out)))
             && self.workers.len() < self.throttle.most_workers(out)
     }
-}
-
-fn send_output(to: PeerId, job: JobId, boot: u32, task: Name, output: &Output, out: &mut Outbox) {
-    out.send(to, Body::Tasks(job, Tasks::Outputs(boot, vec![(task, output.to_vec().into())])));
 }
 
 pub(super) fn is_presolved(job: &Job) -> bool {

@@ -249,6 +249,7 @@ impl Pool {
     pub fn on_short_of_memory(&mut self, requests: Mib, cursors: bool, jobs: &mut Jobs, out: &mut Outbox) {
         if !self.throttle.is_paused() {
             let paused = self.presolves.drop_all();
+            jobs.blocks.forget_unused();
             let had_more = self.outlooks.give_up(jobs) | self.stop_sharing(jobs, out);
             let loose = requests.saturating_add(jobs.free_what_is_idle(out));
             if let Some(job) = self.throttle.on_shortage(loose, paused, had_more, &mut self.workers, out) {

@@ -33,6 +33,8 @@ pub struct Errand {
 pub struct Told {
     draft: Option<BlobId>,
     pub cost: Cost,
+    /// See [`Order::TaskThreads`].
+    pub task_threads: Option<usize>,
 }
 
 pub struct Searching {
@@ -51,6 +53,7 @@ impl Told {
         Self {
             draft: job.plans.draft().map(|(id, _)| id),
             cost: job.held_verdict().verified_best().map_or(Cost::MAX, |best| best.cost),
+            task_threads: None,
         }
     }
 

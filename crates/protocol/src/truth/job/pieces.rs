@@ -4,7 +4,7 @@ use super::Job;
 use crate::base::manifest::{Cut, CutResult, Joined, Manifest};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{CHUNK_BYTES, CHUNKS_PER_PIECE, MANIFEST_PIECE};
-use crate::truth::gathering::Gathering;
+use crate::truth::gathering::{End, Gathering};
 use crate::truth::pieces::Pieces;
 use crate::{BlobId, Bytes, Effect, Key, Note};
 use std::sync::Arc;
@@ -16,12 +16,16 @@ impl Job {
     }
 
     /// The next to fetch, each with how many chunks it has. The manifest comes first.
-    pub fn wanted_pieces(&self) -> Vec<(u32, u32)> {
+    pub fn wanted_pieces(&self, end: End) -> Vec<(u32, u32)> {
         let chunks = |(number, piece): (u32, BlobId)| (number, piece.length.div_ceil(CHUNK_BYTES as u32));
         match &self.pieces.gathering {
-            Some(gathering) => gathering.wanted().into_iter().map(chunks).collect(),
+            Some(gathering) => gathering.wanted(end).into_iter().map(chunks).collect(),
             None => Vec::from_iter(self.pieces.manifest.is_none().then_some((MANIFEST_PIECE, 1))),
         }
+    }
+
+    pub fn has_manifest(&self) -> bool {
+        self.pieces.manifest.is_some()
     }
 
     pub fn on_piece(&mut self, number: u32, bytes: Bytes) {
@@ -55,14 +59,21 @@ impl Job {
 
     /// For another peer. `None` until it has been read.
     pub fn chunk_of_file(&mut self, index: u32, out: &mut Outbox) -> Option<Vec<u8>> {
-        let manifest = self.file.is_held().then(|| self.manifest(out))??;
+        let manifest = if self.file.is_held() { self.manifest(out) } else { self.pieces.manifest.clone() }?;
         if index / CHUNKS_PER_PIECE == MANIFEST_PIECE {
             return Some(manifest.encode().to_vec());
         }
         let &(offset, piece) = manifest.pieces.get((index / CHUNKS_PER_PIECE) as usize)?;
+        let Pieces { gathering, served, .. } = &mut self.pieces;
         let bytes = match self.file.bytes() {
             Some(whole) => &whole[offset as usize..][..piece.length as usize],
-            None => self.pieces.served.get(Key::Span(self.id, offset, piece.length), piece, out)?,
+            None if self.file.is_held() => {
+                served.get(Key::Span(self.id, offset, piece.length), piece, out)?
+            }
+            None => match gathering.as_ref()?.piece(piece)? {
+                Ok(bytes) => bytes,
+                Err(key) => served.get(key, piece, out)?,
+            },
         };
         bytes.chunks(CHUNK_BYTES).nth((index % CHUNKS_PER_PIECE) as usize).map(<[u8]>::to_vec)
     }
@@ -86,7 +97,7 @@ impl Job {
                 .gathering
                 .iter_mut()
                 .for_each(|it| it.on_listed(bytes.as_deref().unwrap_or_default()));
-        } else if !self.pieces.served.on_read(key, bytes, out) {
+        } else if !self.pieces.served.on_read(key, bytes, out) && matches!(key, Key::Span(..)) {
             self.file.doubt(self.id, out);
         }
     }

@@ -11,6 +11,8 @@ use std::time::Duration;
 pub struct Helper {
     pub threads: usize,
     pub heard: Time,
+    /// Its last task.
+    pub finished: Time,
     pub held: BTreeMap<Name, Lease>,
 }
 
@@ -18,6 +20,8 @@ pub struct Lease {
     pub given: Time,
     pub renewed: Time,
     pub threads: usize,
+    /// Of its inputs, if it is a long task.
+    pub bytes: usize,
 }
 
 impl Helper {
@@ -33,8 +37,13 @@ impl Helper {
 
     pub fn hold(&mut self, task: &Task, out: &Outbox) {
         let threads = task.threads().min(self.threads).max(1);
-        self.held.insert(task.name(), Lease { given: out.now(), renewed: out.now(), threads });
+        let bytes = task.guess().map_or(0, |_| input_bytes(task));
+        self.held.insert(task.name(), Lease { given: out.now(), renewed: out.now(), threads, bytes });
     }
+}
+
+pub fn input_bytes(task: &Task) -> usize {
+    task.inputs().iter().map(|block| block.bytes().len()).sum()
 }
 
 /// Running means of the time from giving a task to having its output.
@@ -44,17 +53,27 @@ pub struct Pace {
     pub usual: Option<Duration>,
     /// Of the tasks that came with a guess, on all their threads together, and of those guesses.
     guessed: Option<[Duration; 2]>,
+    /// Of the bytes of their outputs, and of their inputs.
+    sizes: Option<[f64; 2]>,
 }
 
 impl Pace {
-    pub fn note(&mut self, task: &Task, time: Duration, threads: usize) {
+    pub fn note(&mut self, task: &Task, time: Duration, threads: usize, output: usize) {
         let mean = |old: Duration, new| (old * (TASKS_PER_MEAN - 1) + new) / TASKS_PER_MEAN;
         self.usual = Some(self.usual.map_or(time, |usual| mean(usual, time)));
         if let Some(guess) = task.guess() {
             let work = time * threads as u32;
             let [works, guesses] = self.guessed.unwrap_or([work, guess]);
             self.guessed = Some([mean(works, work), mean(guesses, guess)]);
+            let new = [output as f64, input_bytes(task) as f64];
+            let old = self.sizes.unwrap_or(new);
+            self.sizes = Some([0, 1].map(|at| old[at] + (new[at] - old[at]) / f64::from(TASKS_PER_MEAN)));
         }
+    }
+
+    /// The bytes of output of long tasks with so many of input. Until one has ended they are taken to be as many.
+    pub fn expected_output(&self, input: usize) -> f64 {
+        input as f64 * self.sizes.map_or(1.0, |[outputs, inputs]| outputs / inputs.max(1.0))
     }
 
     pub fn expected(&self, task: &Task, threads: usize) -> Option<Duration> {

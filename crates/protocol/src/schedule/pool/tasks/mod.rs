@@ -8,6 +8,7 @@ pub(super) mod errands;
 mod leases;
 pub(super) mod offers;
 mod shipping;
+mod window;
 
 use crate::{JobId, PeerId};
 use dispatch::Dispatch;

@@ -1,19 +1,34 @@
 //! How a task's blocks reach its helper, and whether they are worth a slow link.
 
+use super::window::Window;
 use crate::base::message::Input;
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
     ABROAD_BLOCK_BYTES_PER_SECOND, ABROAD_BYTES_PER_SECOND, LARGEST_ENCLOSED_BLOCK, SMALL_BLOCK_BYTES,
 };
 use crate::truth::blocks::{Blocks, id_of};
-use crate::{JobId, MAX_BLOB_BYTES, PeerId};
+use crate::{JobId, MAX_BLOB_BYTES, PeerId, Site, Time};
 use search::tasks::{Block, Name, Task};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// For each block that is sent by name, those who were told to fetch it, in that order.
 #[derive(Default)]
-pub struct Shipping(BTreeMap<Name, Vec<PeerId>>);
+pub struct Shipping {
+    /// The blocks that are sent by name.
+    named: BTreeMap<Name, Whereabouts>,
+    windows: BTreeMap<Site, Window>,
+    /// Nothing is acknowledged until the job's file has crossed a slow link, so no task shares one with it.
+    pub yields_to_file: bool,
+}
+
+#[derive(Default)]
+struct Whereabouts {
+    /// Those who were told to fetch it, in that order.
+    receivers: Vec<PeerId>,
+    /// Who last finished a long task that began with it. That may have left its state on the block.
+    home: Option<PeerId>,
+    used: Time,
+}
 
 /// For each task of a batch, which of its inputs travel with it.
 pub fn enclosures(tasks: &[Task]) -> Vec<Vec<bool>> {
@@ -23,7 +38,16 @@ pub fn enclosures(tasks: &[Task]) -> Vec<Vec<bool>> {
         block.bytes().len()
             <= if uses[&block.name()] > 1 { SMALL_BLOCK_BYTES } else { LARGEST_ENCLOSED_BLOCK }
     };
-    tasks.iter().map(|task| task.inputs().iter().map(is_enclosed).collect()).collect()
+    let of_task = |task: &Task| {
+        let stays = |block: &Block| resident(task).is_some_and(|it| it.name() == block.name());
+        task.inputs().iter().map(|block| is_enclosed(block) && !stays(block)).collect()
+    };
+    tasks.iter().map(of_task).collect()
+}
+
+/// A long task's first block stays at its helper, for the next task on the same place.
+fn resident(task: &Task) -> Option<&Block> {
+    task.inputs().first().filter(|block| task.guess().is_some() && block.bytes().len() > SMALL_BLOCK_BYTES)
 }
 
 impl Shipping {
@@ -39,13 +63,44 @@ impl Shipping {
         let sizes = task.inputs().iter().map(|block| block.bytes().len());
         let enclosed: usize = sizes.clone().zip(is_enclosed).filter(|it| *it.1).map(|it| it.0).sum();
         // A named block crosses once for the whole site, so it may take as long as the batch has.
-        let is_there = |block: &&Block| {
-            self.0.get(&block.name()).is_some_and(|all| all.iter().any(|it| it.site == peer.site))
-        };
-        let missing: usize = task.inputs().iter().filter(|it| !is_there(it)).map(|it| it.bytes().len()).sum();
+        let missing = self.missing(peer.site, task);
         let repays = enclosed as f64 <= ABROAD_BYTES_PER_SECOND * time.as_secs_f64()
             && missing as f64 <= ABROAD_BLOCK_BYTES_PER_SECOND * time.max(waited).as_secs_f64();
-        sizes.max() <= Some(MAX_BLOB_BYTES) && (!out.is_abroad(peer) || repays)
+        let (is_abroad, window) = (out.is_abroad(peer), self.windows.get(&peer.site));
+        sizes.max() <= Some(MAX_BLOB_BYTES)
+            && (!is_abroad || (repays && !self.yields_to_file))
+            && (missing <= SMALL_BLOCK_BYTES || window.is_none_or(|it| it.is_open(is_abroad, out)))
+    }
+
+    /// The bytes that no peer of the site has been told to fetch.
+    fn missing(&self, site: Site, task: &Task) -> usize {
+        let is_there = |block: &&Block| {
+            self.named.get(&block.name()).is_some_and(|it| it.receivers.iter().any(|it| it.site == site))
+        };
+        task.inputs().iter().filter(|it| !is_there(it)).map(|it| it.bytes().len()).sum()
+    }
+
+    pub fn home(&self, task: &Task) -> Option<PeerId> {
+        self.named.get(&resident(task)?.name())?.home
+    }
+
+    pub fn on_finished(&mut self, task: &Task, author: PeerId, out: &Outbox) {
+        self.window(author).on_arrived(author, task.name(), out);
+        if let Some(block) = resident(task).and_then(|block| self.named.get_mut(&block.name())) {
+            (block.home, block.used) = (Some(author), out.now());
+        }
+    }
+
+    /// Forgets the blocks that their receivers have, which are those that no `open` task has needed for long.
+    pub fn review<'a>(&mut self, open: impl Iterator<Item = &'a Task>, out: &Outbox) {
+        for block in open.flat_map(Task::inputs) {
+            self.named.entry(block.name()).and_modify(|it| it.used = out.now());
+        }
+        self.named.retain(|_, it| out.since(it.used) < out.timing.block_kept());
+    }
+
+    pub fn window(&mut self, peer: PeerId) -> &mut Window {
+        self.windows.entry(peer.site).or_default()
     }
 
     /// Those that are only named are kept, for the helper to fetch.
@@ -57,15 +112,18 @@ impl Shipping {
         blocks: &mut Blocks,
         out: &Outbox,
     ) -> Vec<Input> {
+        let missing = self.missing(peer.site, task);
+        if missing > SMALL_BLOCK_BYTES {
+            self.window(peer).on_sent(peer, task.name(), missing, out);
+        }
         let input = |(block, &is_enclosed): (&Block, &bool)| {
             if is_enclosed {
                 return Input::Enclosed(block.bytes().to_vec().into());
             }
             blocks.keep(job, id_of(block), block.clone(), out);
-            Input::Named {
-                id: id_of(block),
-                source: source_for(peer, self.0.entry(block.name()).or_default(), out),
-            }
+            let named = self.named.entry(block.name()).or_default();
+            named.used = out.now();
+            Input::Named { id: id_of(block), source: source_for(peer, &mut named.receivers, out) }
         };
         task.inputs().iter().zip(is_enclosed).map(input).collect()
     }
