@@ -70,11 +70,29 @@ impl Run {
         // A search reports at once. Whoever takes longer is in a long pass of presolve, and has nothing to tell.
         let patience = patience.min(since.elapsed() + patience / 3);
         while !self.wait() && since.elapsed() < patience {}
-        let state = self.host.lock();
-        state.panic.as_ref().or(state.lone.failure()).cloned().map_or(Ok(()), Err)
+        self.host.lock().failure()
     }
 
-    /// The same, but it waits for no solution, and for as long as its workers take to stop.
+    /// Works on so many threads for as long as it `is_wanted`, and then pauses with nothing lost, which takes as long as
+    /// the workers' present steps do. It may be called again, unless it was `interrupted`.
+    pub fn work(
+        &self,
+        threads: usize,
+        mut is_wanted: impl FnMut() -> bool,
+        interrupted: &dyn Fn() -> bool,
+    ) -> Result<(), Failure> {
+        self.host.grant(threads);
+        while !self.wait() && !interrupted() && is_wanted() {}
+        self.host.grant(0);
+        while !self.host.lock().threads.is_idle() && !interrupted() && !self.wait() {}
+        let mut state = self.host.lock();
+        if state.threads.is_idle() {
+            state.threads = Threads::default();
+        }
+        state.failure()
+    }
+
+    /// The same as [`Run::finish`], but it waits for no solution, and for as long as its workers take to stop.
     pub(crate) fn finish_or_stop(&self, is_wanted: &dyn Fn() -> bool) -> Result<(), Failure> {
         while !self.wait() && is_wanted() {}
         self.host.leave();
@@ -138,6 +156,10 @@ impl Drop for Run {
 }
 
 impl State {
+    fn failure(&self) -> Result<(), Failure> {
+        self.panic.as_ref().or(self.lone.failure()).cloned().map_or(Ok(()), Err)
+    }
+
     fn is_over(&self) -> bool {
         self.panic.is_some() || self.lone.is_over()
     }
@@ -155,6 +177,14 @@ impl State {
 impl Host {
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn grant(self: &Arc<Self>, threads: usize) {
+        let mut state = self.lock();
+        if !state.is_over() {
+            state.lone.grant(self.started.elapsed(), threads);
+            self.carry_out(&mut state);
+        }
     }
 
     fn leave(self: &Arc<Self>) {

@@ -126,6 +126,10 @@ impl Threads {
         self.hand_out();
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty() && self.waiting.is_empty()
+    }
+
     /// Tasks wait, and no thread is there to take them when it is done.
     pub fn is_stuck(&self) -> bool {
         self.running.is_empty() && !self.waiting.is_empty()

@@ -150,6 +150,12 @@ impl Lone {
         self.carry_out(now);
     }
 
+    /// It goes on with so many threads. With none its workers end soon, and all that they had stays in memory.
+    pub fn grant(&mut self, now: Time, threads: usize) {
+        self.peer.grant(threads);
+        self.tick(now);
+    }
+
     pub fn next_tick(&self) -> Time {
         self.peer.next_tick()
     }

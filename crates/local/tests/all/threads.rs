@@ -75,3 +75,18 @@ fn a_hard_part_starves_no_other() {
         assert_eq!(view.lower_bound, Synthetic::OPTIMUM, "the small part was never finished");
     }
 }
+
+#[test]
+fn a_run_that_pauses_and_goes_on_with_other_threads_repeats_no_node() {
+    let tree = Synthetic { pace_us: 100, ..Synthetic::new(8001, 5) };
+    let (run, mut turns) = (begin(&tree, 1, None), 0);
+    while run.view().status != Status::Optimal {
+        run.work(1 + turns % 3, || false, &|| false).unwrap();
+        let nodes = run.view().nodes;
+        std::thread::sleep(Duration::from_millis(5));
+        assert_eq!(run.view().nodes, nodes, "it searched while it was paused");
+        turns += 1;
+    }
+    assert!(turns > 1);
+    assert_proved(run.view(), tree.nodes);
+}

@@ -94,6 +94,11 @@ impl Outbox {
         self.threads
     }
 
+    /// Only a lone peer's host changes them.
+    pub fn configure_threads(&mut self, threads: usize) {
+        self.config.threads = threads;
+    }
+
     pub fn set_threads(&mut self, threads: usize) {
         self.threads = threads;
     }

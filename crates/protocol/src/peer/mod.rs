@@ -166,6 +166,10 @@ impl Peer {
         self.out.take_effects()
     }
 
+    pub(crate) fn grant(&mut self, threads: usize) {
+        self.schedule.grant(threads, &mut self.out);
+    }
+
     /// After [`Event::Leave`]: whether the work is handed on and the disk is up to date.
     pub fn has_left(&self) -> bool {
         self.has_left && self.out.writes.have_ended() && !self.out.reads.are_under_way()

@@ -78,6 +78,10 @@ impl Schedule {
         self.pool.leave(out);
     }
 
+    pub fn grant(&mut self, threads: usize, out: &mut Outbox) {
+        self.pool.grant(threads, out);
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.pool.is_leaving()
     }

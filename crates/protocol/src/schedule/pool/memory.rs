@@ -26,6 +26,8 @@ pub struct Throttle {
     dropped: BTreeSet<JobId>,
     /// None may start before this, nor before the stopped ones have ended.
     pause: Option<Time>,
+    /// A lone peer's host has put it aside.
+    pub is_suspended: bool,
 }
 
 impl Throttle {
@@ -92,7 +94,7 @@ impl Throttle {
             || out.now() < self.held_until && jobs.running().filter(|job| job.plan().is_none()).count() > 1;
         self.limit.take_if(|(_, running)| !running.iter().all(goes_on) && !is_held());
         out.set_threads(match self {
-            Self { pause: Some(_), .. } => 0,
+            Self { pause: Some(_), .. } | Self { is_suspended: true, .. } => 0,
             Self { limit: Some((workers, _)), .. } => *workers,
             _ => out.config().threads,
         });

@@ -246,6 +246,17 @@ impl Pool {
         }
     }
 
+    /// With no threads the workers yield, and lose nothing.
+    pub fn grant(&mut self, threads: usize, out: &mut Outbox) {
+        self.throttle.is_suspended = threads == 0;
+        if threads > 0 {
+            return out.configure_threads(threads);
+        }
+        for slot in self.workers.iter_mut().filter(|slot| slot.is_active()) {
+            slot.stop(Order::Yield, State::Stopping, out);
+        }
+    }
+
     pub fn on_short_of_memory(&mut self, requests: Mib, cursors: bool, jobs: &mut Jobs, out: &mut Outbox) {
         if !self.throttle.is_paused() {
             let paused = self.presolves.drop_all();
