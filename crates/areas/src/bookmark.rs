@@ -1,44 +1,53 @@
-//! Where the work stands before a long round. Whoever goes on from it posts the same tasks, and so finds their outputs.
+//! Where the work stands. Whoever goes on from it posts tasks of the same names, and so finds their outputs.
 
 use crate::codec::{damaged, decode, encode};
 use crate::division::Division;
 use crate::forest::Forest;
 use crate::map::{Map, NONE, Vertex};
-use crate::pace::{Knowledge, Pace};
+use crate::pace::Pace;
+use crate::partition::Partition;
 use crate::subtours::is_tight;
 use crate::watershed::Area;
 use proof::format::Subtour;
 use rayon::prelude::*;
 use search::Failure;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 /// No draft of the plain solver begins so.
-const MARK: &[u8] = b"areas 1";
+const MARK: &[u8] = b"areas 2";
 
+/// Its long lists stay packed until they are wanted, since a deputy is told of each bookmark.
 #[derive(Serialize, Deserialize)]
 pub struct Bookmark {
     /// Each vertex's parent, by its place among the neighbours, from 1 on. An idle vertex or an exchange has 0.
-    parents: Vec<u32>,
+    parents: ByteBuf,
+    /// The same of its wish, plus one. It is 0 if that is its parent.
+    wishes: ByteBuf,
+    partition: ByteBuf,
     areas: Vec<Area>,
     subtours: Vec<Subtour>,
-    pub known: Knowledge,
     pub pace: Pace,
 }
 
 impl Bookmark {
-    pub fn write(division: &Division, known: &Knowledge, pace: Pace) -> Vec<u8> {
+    pub fn write(division: &Division, partition: &Partition, wishes: &[Vertex], pace: Pace) -> Vec<u8> {
         let Division { map, forest, .. } = division;
-        let place = |vertex: Vertex| {
-            let found = map.neighbours(vertex).iter().position(|next| next.vertex == forest.parent(vertex));
+        let place = |vertex: Vertex, parent: Vertex| {
+            let found = map.neighbours(vertex).iter().position(|next| next.vertex == parent);
             found.map_or(0, |place| place as u32 + 1)
         };
-        let own = Self {
-            parents: map.vertices().into_par_iter().map(place).collect(),
-            areas: division.watershed.areas_of_exchanges().to_vec(),
-            subtours: division.pool.priced(),
-            known: known.without_work(),
-            pace,
+        let list = |entry: &(dyn Fn(Vertex) -> u32 + Sync)| {
+            ByteBuf::from(encode(&map.vertices().into_par_iter().map(entry).collect::<Vec<_>>()))
         };
+        let wish = |at: Vertex| match wishes[at as usize] {
+            wish if wish == forest.parent(at) => 0,
+            wish => place(at, wish) + 1,
+        };
+        let lists = || rayon::join(|| list(&|at| place(at, forest.parent(at))), || list(&wish));
+        let (partition, (parents, wishes)) = rayon::join(|| encode(partition).into(), lists);
+        let areas = division.watershed.areas_of_exchanges().to_vec();
+        let own = Self { parents, wishes, partition, areas, subtours: division.pool.priced(), pace };
         [MARK, &encode(&own)].concat()
     }
 
@@ -47,25 +56,36 @@ impl Bookmark {
         draft.strip_prefix(MARK).map(decode)
     }
 
-    pub fn division(&self, map: Map) -> Result<Division, Failure> {
+    /// With the wishes.
+    pub fn open(&self, map: Map) -> Result<(Division, Partition, Vec<Vertex>), Failure> {
         let (count, exchanges) = (map.vertices().len(), map.exchanges());
+        let lists = || rayon::join(|| decode::<Vec<u32>>(&self.parents), || decode::<Vec<u32>>(&self.wishes));
+        let (partition, (parents, wishes)) = rayon::join(|| decode::<Partition>(&self.partition), lists);
+        let (partition, parents, wishes) = (partition?, parents?, wishes?);
         let is_sound = |subtour: &Subtour| {
             subtour.inside.contains(&subtour.sink) && subtour.inside.iter().all(|&at| (at as usize) < count)
         };
-        let fits = self.parents.len() == count
-            && self.areas.len() == exchanges.len()
-            && self.areas.iter().all(|&area| (area as usize) < exchanges.len())
-            && self.subtours.iter().all(is_sound);
+        let area_of = &partition.division.area_of;
+        let fits = [parents.len(), wishes.len(), area_of.len()] == [count; 3]
+            && [self.areas.len(), partition.shown.len()] == [exchanges.len(); 2]
+            && self.areas.iter().chain(area_of).all(|&area| (area as usize) < exchanges.len())
+            && self.subtours.iter().chain(&partition.division.subtours).all(is_sound);
         if !fits {
             return Err(damaged());
         }
-        let parent = |(vertex, &place): (Vertex, &u32)| {
+        let parent = |vertex: Vertex, place: u32| {
             map.neighbours(vertex).get((place as usize).wrapping_sub(1)).map_or(NONE, |next| next.vertex)
         };
-        let mut parents = Vec::from_iter((0..).zip(&self.parents).map(parent));
+        let vertices = map.vertices().into_par_iter();
+        let mut parents: Vec<_> =
+            vertices.clone().zip(parents).map(|(at, place)| parent(at, place)).collect();
         exchanges.iter().for_each(|&root| parents[root as usize] = root);
+        let wish = |(at, place): (Vertex, u32)| {
+            place.checked_sub(1).map_or(parents[at as usize], |it| parent(at, it))
+        };
+        let wishes = vertices.zip(wishes).map(wish).collect();
         let forest = Forest::new(&map, parents).ok_or_else(damaged)?;
         let subtours = self.subtours.iter().filter(|subtour| is_tight(subtour, &forest)).cloned().collect();
-        Ok(Division::new(map, forest, self.areas.clone(), subtours))
+        Ok((Division::new(map, forest, self.areas.clone(), subtours), partition, wishes))
     }
 }

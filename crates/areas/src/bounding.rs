@@ -1,137 +1,187 @@
-//! The areas at one set of prices. Their bounds add up to one on the map, whatever becomes of the plan meanwhile.
+//! The areas that are being solved. Each goes at its own pace, and none waits for another.
 
+use crate::attempt::Attempt;
 use crate::codec::encode;
 use crate::division::Division;
+use crate::forest::Forest;
 use crate::map::Vertex;
-use crate::pace::{self, Knowledge, Pace, Shown};
-use crate::round::Outputs;
-use crate::task::{self, Order};
+use crate::pace::{self, Allowance, Pace, Threads};
+use crate::partition::{Partition, Shown};
+use crate::subtours::Pool;
+use crate::task::{self, Hint, Order, Solved};
+use crate::tuning::CATCHING_UP;
 use crate::watershed::Area;
-use crate::window::Window;
-use proof::AreaReceipt;
+use crate::window::{Scene, Window};
 use rayon::prelude::*;
-use search::Cost;
-use search::tasks::{Block, Name, Task};
-use steiner::{Assurance, Settings};
-
-/// A place among the open areas.
-pub type Note = usize;
+use search::Failure;
+use search::tasks::{Block, Board};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use steiner::Settings;
 
 pub struct Bounding {
-    /// As the checker wants it.
-    pub division: proof::format::Division,
-    names: Vec<Name>,
-    open: Vec<Open>,
-    /// The share of all sites that the largest area has.
-    pub largest_share: f64,
+    pub partition: Partition,
+    /// Each vertex's parent in the best plan of its area.
+    pub wishes: Vec<Vertex>,
+    pub certificates: BTreeMap<Area, Vec<u8>>,
+    /// An attempt has ended since the last bookmark.
+    pub has_news: bool,
+    open: BTreeMap<Area, Open>,
+    settings: Settings,
 }
 
-/// An area in which the plan is not known to be optimal.
 struct Open {
-    area: Area,
     subproblem: Block,
-    /// Its start is the area's best plan so far.
     window: Window,
-    sites: usize,
+    attempt: Option<Attempt>,
 }
+
+/// Each vertex of an area, and the parent that it wishes for.
+pub type Wishes = Vec<[Vertex; 2]>;
 
 impl Bounding {
-    /// It forgets what was shown of any other areas.
-    pub fn new(division: &Division, known: &mut Knowledge, settings: Settings) -> Self {
-        let members = division.watershed.members();
-        let needs_certificate = settings.assurance == Assurance::Certify;
-        let cut_out = |members: &Vec<Vertex>| {
-            let area = division.watershed.area(members[0]);
-            let (own, window) = division.scene(Some(area)).whole(members);
-            let (subproblem, sites) = (Block::new(encode(&own)), own.site_count());
-            // A cheaper way from the root is a move that needs no solver to be seen.
-            let is_closed = known.shown.get(&subproblem.name()).is_some_and(|shown| {
-                window.changes(&window.start).is_empty()
-                    && shown.bound >= own.cost(&window.start)
-                    && !(needs_certificate && shown.certificate.is_empty())
-            });
-            (subproblem.name(), sites, (!is_closed).then_some(Open { area, subproblem, window, sites }))
+    pub fn new(division: &Division, partition: Partition, wishes: Vec<Vertex>, settings: Settings) -> Self {
+        let mut own = Self {
+            partition,
+            wishes,
+            certificates: BTreeMap::new(),
+            has_news: false,
+            open: BTreeMap::new(),
+            settings,
         };
-        let areas: Vec<_> = members.par_iter().with_max_len(1).map(cut_out).collect();
-        let names = Vec::from_iter(areas.iter().map(|area| area.0));
-        known.shown = names.iter().filter_map(|name| known.shown.remove_entry(name)).collect();
-        let sites = || areas.iter().map(|area| area.1);
-        let largest_share = sites().max().unwrap_or(0) as f64 / sites().sum::<usize>().max(1) as f64;
+        own.cut_out(division);
+        own
+    }
 
-        let mut area_of = vec![0; division.map.vertices().len()];
-        for (area, members) in (0..).zip(members) {
-            members.into_iter().for_each(|vertex| area_of[vertex as usize] = area);
+    /// Follows the incumbent's areas and prices, but for the `pinned` ones. Returns how many must begin again.
+    pub fn redraw(&mut self, division: &Division, pinned: &[bool]) -> usize {
+        self.partition = self.partition.redrawn(division, pinned);
+        let stays = |area: &Area| self.partition.shown[*area as usize].is_some();
+        self.open.retain(|area, _| stays(area));
+        self.certificates.retain(|area, _| stays(area));
+        self.cut_out(division)
+    }
+
+    fn cut_out(&mut self, division: &Division) -> usize {
+        let (partition, prices) =
+            (&self.partition, Pool::of(self.partition.division.subtours.iter().cloned()));
+        let is_wanted = |area| {
+            partition.shown[area as usize].as_ref().is_none_or(Shown::is_open)
+                && !self.open.contains_key(&area)
+        };
+        let cut_out = |(area, members): (Area, Vec<Vertex>)| {
+            let scene = Scene { relaxed: Some((area, partition, &prices)), ..division.scene(None) };
+            let (own, window) = scene.whole(&members);
+            (area, own.site_count(), Open { subproblem: Block::new(encode(&own)), window, attempt: None })
+        };
+        let members = Vec::from_iter(partition.members(is_wanted));
+        let areas: Vec<_> = members.into_par_iter().with_max_len(1).map(cut_out).collect();
+        let count = areas.len();
+        for (area, sites, open) in areas {
+            self.partition.shown[area as usize].get_or_insert_with(|| Shown { sites, ..Shown::default() });
+            self.open.insert(area, open);
         }
-        let division = proof::format::Division { area_of, subtours: division.pool.priced() };
-        Self { division, names, open: areas.into_iter().filter_map(|area| area.2).collect(), largest_share }
+        count
     }
 
-    /// One for each open area.
-    pub fn tasks(&self, known: &Knowledge, pace: Pace, settings: Settings) -> Vec<(Task, Note)> {
-        let sizes = self.open.iter().map(|open| (open.sites, known.gaps.get(&open.area).copied()));
-        let task = |(place, (open, allowance)): (usize, (&Open, pace::Allowance))| {
-            let order = Order {
-                settings,
-                start: open.window.start.clone(),
-                time_limit: allowance.time,
-                wanted_gap_ppm: Some(allowance.gap_ppm),
-                // After the first round nearly all prices change, unless some area is still far from its optimum.
-                may_go_on: pace.rounds > 0,
-                checkpoint: known.shown.get(&open.subproblem.name()).and_then(|own| own.checkpoint.clone()),
-            };
-            let task = task::task(open.subproblem.clone(), &order);
-            (task.wanting(allowance.threads).lasting(allowance.time * allowance.threads as u32), place)
-        };
-        self.open.par_iter().zip(pace.share(&Vec::from_iter(sizes))).enumerate().map(task).collect()
+    fn shown(&self, area: Area) -> &Shown {
+        self.partition.shown[area as usize].as_ref().expect("an open area is one of the partition's")
     }
 
-    /// Keeps the bounds, and gives the parent that each area wishes for each of its vertices. `None` if one was refused.
-    pub fn learn(
+    pub fn is_closed(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// How many areas have had no attempt yet.
+    pub fn untried(&self) -> usize {
+        self.open.keys().filter(|&&area| self.shown(area).attempts == 0).count()
+    }
+
+    pub fn attempts(&mut self) -> impl Iterator<Item = &mut Attempt> {
+        self.open.values_mut().filter_map(|open| open.attempt.as_mut())
+    }
+
+    /// Posts all first attempts, and further ones while threads are free. First attempts may have so many `reserved`,
+    /// and so may windows if it `is_rehearsing`.
+    pub fn post(
         &mut self,
-        known: &mut Knowledge,
-        mut outputs: Outputs<Note>,
-    ) -> Option<Vec<Vec<[Vertex; 2]>>> {
-        outputs.sort_by_key(|&(place, _)| place);
-        for (open, (_, solved)) in self.open.iter_mut().zip(outputs) {
-            let (solved, own) = (solved?, known.shown.entry(open.subproblem.name()).or_default());
-            open.window.start = solved.parents(&open.window.start);
-            (own.cost, own.checkpoint) = (solved.cost, solved.checkpoint);
-            if solved.bound >= own.bound {
-                (own.bound, own.receipt, own.certificate) =
-                    (solved.bound, solved.receipt, solved.certificate);
-            }
-            match own.cost.saturating_sub(own.bound) {
-                0 => known.gaps.remove(&open.area),
-                gap => known.gaps.insert(open.area, (gap as f64 / own.cost as f64 * 1e6).ceil() as u32),
+        (forest, pace): (&Forest, &Pace),
+        (threads, reserved, is_rehearsing): (Threads, usize, bool),
+        board: &Arc<Board>,
+    ) {
+        let all = self.open.keys().map(|&area| (area, self.shown(area)));
+        let (untried, tried): (Vec<_>, Vec<_>) = all.partition(|(_, own)| own.attempts == 0);
+        let in_use = |areas: &[(Area, &Shown)]| -> usize {
+            areas.iter().filter_map(|(area, _)| self.open[area].attempt.as_ref()).map(Attempt::threads).sum()
+        };
+        let is_idle = |area: Area| self.open[&area].attempt.is_none();
+        let first = untried
+            .iter()
+            .filter(|it| is_idle(it.0))
+            .map(|(area, own)| pace.first(*area, own.sites, threads));
+        let mut allowances = Vec::from_iter(first);
+        let firsts = in_use(&untried) + allowances.iter().map(|it| it.threads).sum::<usize>();
+        let reserved = if is_rehearsing {
+            reserved.min(threads.all / 2).max(firsts.min(reserved))
+        } else {
+            firsts.min(reserved)
+        };
+        let free = threads.all.saturating_sub(in_use(&tried) + reserved);
+        allowances.extend(pace.further(&tried, is_idle, free, threads));
+
+        let task = |Allowance { area, threads: own, time }| {
+            let (open, shown) = (&self.open[&area], self.shown(area));
+            let hint = Hint {
+                start: open.window.restart(forest),
+                time_limit: time,
+                to_catch_up: shown.work.mul_f64(CATCHING_UP / pace::gain(own)),
+                needs_bound: shown.attempts == 0,
+                kept_sites: threads.kept_sites(),
             };
+            let order = Order { settings: self.settings, attempt: shown.attempts };
+            (area, task::task(open.subproblem.clone(), &order, &hint).wanting(own).lasting(time * own as u32))
+        };
+        let mut tasks: Vec<_> = allowances.into_par_iter().with_max_len(1).map(task).collect();
+        tasks.sort_by_key(|(_, task)| Reverse(task.guess()));
+        for (area, task) in tasks {
+            self.open.entry(area).and_modify(|open| open.attempt = Some(Attempt::post(task, board.clone())));
         }
-        let wishes =
-            self.open.par_iter().map(|open| open.window.wishes(&open.window.start).collect()).collect();
-        self.open.retain(|open| known.gaps.contains_key(&open.area));
-        Some(wishes)
     }
 
-    fn each<'a>(&'a self, known: &'a Knowledge) -> impl Iterator<Item = &'a Shown> {
-        self.names.iter().filter_map(|name| known.shown.get(name))
+    /// Takes the outputs that have come, and gives the plans that are better than their areas had. `None` if one was refused.
+    pub fn collect(&mut self) -> Result<Option<Vec<Wishes>>, Failure> {
+        let (mut ended, mut better) = (Vec::new(), Vec::new());
+        for (&area, open) in &mut self.open {
+            let Some(attempt) = &mut open.attempt else { continue };
+            let Some(solved) = attempt.output()? else { continue };
+            let Some(solved) = solved else { return Ok(None) };
+            ended.push((area, attempt.threads(), solved));
+            open.attempt = None;
+        }
+        ended
+            .into_iter()
+            .for_each(|(area, threads, solved)| better.extend(self.learn(area, threads, solved)));
+        Ok(Some(better))
     }
 
-    pub fn receipts(&self, known: &Knowledge) -> Vec<AreaReceipt> {
-        self.each(known).filter_map(|own| own.receipt.clone()).collect()
-    }
-
-    pub fn certificates(&self, known: &Knowledge) -> Vec<Vec<u8>> {
-        self.each(known).map(|own| own.certificate.clone()).collect()
-    }
-
-    /// On the map's plans, by the solver's word.
-    pub fn bound(&self, known: &Knowledge) -> Cost {
-        let granted = self.division.subtours.iter().map(|it| it.price * (it.inside.len() as Cost - 1));
-        self.each(known).map(|own| own.bound).sum::<Cost>().saturating_sub(granted.sum())
-    }
-
-    /// The most that further tries at these prices could add to it.
-    pub fn own_gaps(&self, known: &Knowledge) -> Cost {
-        let shown = self.open.iter().filter_map(|open| known.shown.get(&open.subproblem.name()));
-        shown.map(|own| own.cost.saturating_sub(own.bound)).fold(0, Cost::saturating_add)
+    fn learn(&mut self, area: Area, threads: usize, solved: Solved) -> Option<Wishes> {
+        let own = self.partition.shown[area as usize].as_mut()?;
+        let is_better = own.attempts == 0 || solved.cost < own.cost;
+        let wishes = is_better.then(|| Vec::from_iter(self.open[&area].window.wishes(&solved.parents)));
+        wishes.iter().flatten().for_each(|&[vertex, parent]| self.wishes[vertex as usize] = parent);
+        // An attempt that began cold may have run for less. The next must still be longer.
+        let longer = solved.age.saturating_sub(own.age).max(own.age / 8);
+        (own.age, own.work) = (own.age + longer, own.work + longer.mul_f64(pace::gain(threads)));
+        (own.attempts, self.has_news) = (own.attempts + 1, true);
+        own.cost = if is_better { solved.cost } else { own.cost };
+        if solved.bound >= own.bound {
+            (own.bound, own.receipt) = (solved.bound, solved.receipt);
+            self.certificates.insert(area, solved.certificate);
+        }
+        if !own.is_open() {
+            self.open.remove(&area);
+        }
+        wishes
     }
 }

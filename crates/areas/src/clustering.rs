@@ -20,7 +20,8 @@ pub fn most_sites(sites: usize, threads: usize) -> usize {
 /// By the area's number.
 pub fn sites(map: &Map, watershed: &Watershed) -> Vec<usize> {
     let mut sites = vec![0; map.exchanges().len()];
-    map.vertices().filter(|&at| map.prize(at) > 0).for_each(|at| sites[watershed.area(at) as usize] += 1);
+    let areas = map.vertices().into_par_iter().filter(|&at| map.prize(at) > 0).map(|at| watershed.area(at));
+    areas.collect_vec_list().into_iter().flatten().for_each(|area| sites[area as usize] += 1);
     sites
 }
 

@@ -4,12 +4,18 @@ use crate::bookmark::Bookmark;
 use crate::plan::{Plan, Proved};
 use crate::planner::{Limits, Planner};
 use crate::task::run_task;
-use crate::tuning::{LEAST_SITES, LEAST_SITES_TO_CLUSTER, MOST_SHARE_OF_ONE_AREA, MOST_TOTAL_COST};
+use crate::tuning::{
+    LEAST_SITES, LEAST_SITES_TO_CLUSTER, MARK_EVERY, MOST_SHARE_OF_ONE_AREA, MOST_TOTAL_COST,
+};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use search::tasks::Runner;
 use search::{Context, Cost, Failure, Presolver, Slice, Unrounded};
 use std::sync::Arc;
+use std::time::Duration;
 use steiner::Technique;
+
+const LIMITS: Limits =
+    Limits { most_share: MOST_SHARE_OF_ONE_AREA, mark_every: MARK_EVERY, most_sites: None, haste: 1 };
 
 #[derive(Clone)]
 pub struct Divisible {
@@ -24,22 +30,27 @@ impl Divisible {
         if std::env::var_os("GRIDWISE_TEST_AREAS").is_some() {
             return Self::forced(whole);
         }
-        let limits = Limits { most_share: MOST_SHARE_OF_ONE_AREA, most_sites: None, haste: 1 };
-        Self { whole, is_forced: false, limits }
+        Self { whole, is_forced: false, limits: LIMITS }
     }
 
     /// It is divided however small or lopsided it is, so that a test needs no country. A small one keeps all its borders.
     pub fn forced(whole: Arc<steiner::Instance>) -> Self {
         let most_sites = (whole.sites().groups.len() < LEAST_SITES_TO_CLUSTER).then_some(0);
-        Self { whole, is_forced: true, limits: Limits { most_share: 1.0, most_sites, haste: 1 } }
+        Self { whole, is_forced: true, limits: Limits { most_share: 1.0, most_sites, ..LIMITS } }
     }
 
-    /// A town is then treated as a country is: its areas merge up to so many sites, and they run out of time.
+    /// A town is then treated as a country is: its areas merge up to so many sites, they run out of time,
+    /// and bookmarks come between their attempts.
     pub fn in_miniature(whole: Arc<steiner::Instance>, most_sites: usize) -> Self {
         Self {
             whole,
             is_forced: true,
-            limits: Limits { most_share: 1.0, most_sites: Some(most_sites), haste: 100 },
+            limits: Limits {
+                most_share: 1.0,
+                most_sites: Some(most_sites),
+                haste: 100,
+                mark_every: Duration::ZERO,
+            },
         }
     }
 
@@ -140,14 +151,14 @@ impl Presolver for Either {
         let (whole, limits) = (self.instance.whole.clone(), self.instance.limits);
         let planner = match std::mem::replace(&mut self.way, Way::Undecided) {
             Way::Divided(planner) => Some(planner),
-            Way::Marked(bookmark) => Some(Planner::resume(whole, *bookmark, &pool, limits)?.into()),
+            Way::Marked(bookmark) => Some(Planner::resume(whole, &bookmark, &pool, limits)?.into()),
             _ => {
                 whole
                     .start()
                     .and_then(|start| start.solution.clone())
                     .into_iter()
                     .for_each(|it| context.offer(it));
-                Planner::begin(whole, context, &pool, limits).map(Box::new)
+                Planner::begin(whole, context, &pool, limits)?.map(Box::new)
             }
         };
         if let Some(mut planner) = planner

@@ -5,9 +5,9 @@ use crate::map::{Map, NONE, Vertex};
 use crate::pricing::{self, Pricing};
 use crate::subtours::{Move, MoveId, Pool, SubtourId, distinct, is_tight};
 use crate::tuning::{MARGIN_IN_EDGES, MOST_MOVES_THROUGH_A_VERTEX};
-use crate::watershed::{Area, Watershed};
+use crate::watershed::{Area, Borders, Watershed};
 use crate::window::Scene;
-use crate::{mending, moves};
+use crate::{moves, splicing};
 use proof::format::Subtour;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -38,14 +38,12 @@ pub struct Conflict {
 
 impl Division {
     pub fn new(map: Map, forest: Forest, areas: Vec<Area>, subtours: Vec<Subtour>) -> Self {
-        let mut pool = Pool::default();
-        subtours.into_iter().for_each(|subtour| _ = pool.add_subtour(subtour));
         Self {
             watershed: Watershed::new(&map, &forest, areas),
             margin: (map.median_cost() as f64 * MARGIN_IN_EDGES).max(1.0),
             map,
             forest,
-            pool,
+            pool: Pool::of(subtours),
             stirred: Vec::new(),
             conflicts: Vec::new(),
             shelved: FxHashSet::default(),
@@ -55,7 +53,7 @@ impl Division {
     }
 
     pub fn scene(&self, area: Option<Area>) -> Scene<'_> {
-        let relaxed = area.map(|area| (area, &self.watershed, &self.pool));
+        let relaxed = area.map(|area| (area, &self.watershed as &dyn Borders, &self.pool));
         Scene { map: &self.map, forest: &self.forest, relaxed }
     }
 
@@ -65,34 +63,29 @@ impl Division {
         self.stirred.par_extend(borders);
     }
 
-    /// Takes all the parents that the areas wish for at once, and mends what they break, if that is a better plan.
-    pub fn adopt(&mut self, wishes: &[Vec<[Vertex; 2]>]) -> bool {
-        let mut parents = self.forest.parents().to_vec();
-        wishes.iter().flatten().for_each(|&[head, parent]| parents[head as usize] = parent);
-        let mended = mending::mended(&self.map, &parents);
-        let Some(forest) = mended.filter(|it| it.cost() < self.forest.cost()) else { return false };
-        let is_seam = |&at: &Vertex| forest.is_laid(at) != (parents[at as usize] != NONE);
-        self.stirred = self.map.vertices().into_par_iter().filter(is_seam).collect();
-        self.watershed = Watershed::new(&self.map, &forest, self.watershed.areas_of_exchanges().to_vec());
-        self.forest = forest;
-        self.pool.all_moves().into_iter().for_each(|id| self.pool.drop_move(id));
-        self.retire(self.pool.all_subtours());
-        true
+    /// Takes from each area's wishes whatever makes the plan cheaper. A move that leaves cable unfed is spliced first.
+    pub fn adopt(&mut self, wishes: &[Vec<[Vertex; 2]>]) {
+        let Self { map, forest, .. } = &*self;
+        let gains = |wishes: &Vec<[Vertex; 2]>| {
+            let moves = moves::towards(forest, wishes.iter().copied()).into_iter();
+            let gains = moves.filter(|own| forest::cost_of(map, own) < 0);
+            gains.partition::<Vec<_>, _>(|own| splicing::unfed(map, forest, own).is_empty())
+        };
+        let (sound, unsound): (Vec<_>, Vec<_>) = wishes.par_iter().with_max_len(1).map(gains).unzip();
+        sound.iter().for_each(|moves| self.make_all(moves));
+        let splice = |own: Vec<Change>| splicing::spliced(&self.map, &self.forest, &own);
+        let spliced: Vec<_> = unsound.into_par_iter().flatten().filter_map(splice).collect();
+        spliced.iter().for_each(|changes| _ = self.make(changes));
     }
 
-    /// Takes them move by move.
-    pub fn grant(&mut self, wishes: &[Vec<[Vertex; 2]>]) {
-        let Self { forest, watershed, .. } = &*self;
-        let split = |wishes: &Vec<[Vertex; 2]>| {
-            let changes = wishes.iter().map(|&[head, new]| Change { head, old: forest.parent(head), new });
-            let moves = moves::split(forest, &Vec::from_iter(changes.filter(|it| it.old != it.new)));
-            // The borders may have moved since the area was cut out.
-            moves.into_iter().map(|own| {
-                let is_relaxed = own.iter().all(|it| watershed.area(it.head) == watershed.area(own[0].head));
-                (own, is_relaxed)
-            })
+    /// Takes the moves of whole areas, whose borders may have moved since they were cut out.
+    pub fn grant(&mut self, moves: impl Iterator<Item = Vec<Change>>) {
+        let area = |change: &Change| self.watershed.area(change.head);
+        let judge = |own: Vec<Change>| {
+            let is_relaxed = own.iter().all(|change| area(change) == area(&own[0]));
+            (own, is_relaxed)
         };
-        self.learn(wishes.par_iter().with_max_len(1).flat_map_iter(split).collect());
+        self.learn(moves.map(judge).collect());
     }
 
     /// Takes moves that were all found for the present plan. Those that are real improve it, and the rest need prices.
@@ -112,13 +105,27 @@ impl Division {
         }
         real.sort_by_key(|&(cost, _)| cost);
         for (_, changes) in real {
-            let heads = changes.iter().map(|change| change.head);
-            self.stirred.extend(heads.filter(|&head| self.watershed.is_on_border(&self.map, head)));
-            if self.forest.improve(&self.map, &changes) {
-                self.follow(&changes);
-            }
+            self.make(&changes);
         }
         tempted
+    }
+
+    /// Returns whether they still applied, and left a cheaper plan.
+    fn make(&mut self, changes: &[Change]) -> bool {
+        let heads = changes.iter().map(|change| change.head);
+        self.stirred.extend(heads.filter(|&head| self.watershed.is_on_border(&self.map, head)));
+        let is_made = self.forest.improve(&self.map, changes);
+        if is_made {
+            self.follow(changes);
+        }
+        is_made
+    }
+
+    /// All at once, since each would walk to its exchange. Some together may close a cycle.
+    fn make_all(&mut self, moves: &[Vec<Change>]) {
+        if !moves.is_empty() && !self.make(&moves.concat()) && moves.len() > 1 {
+            moves.chunks(moves.len().div_ceil(2)).for_each(|half| self.make_all(half));
+        }
     }
 
     fn doubt(&mut self, own: Move) -> Cost {
@@ -149,12 +156,13 @@ impl Division {
         let tails = changes.iter().flat_map(|change| [change.old, change.new]).filter(|&tail| tail != NONE);
         // A drop that changes leaves the moves at its street as they were.
         let needed = changes.iter().filter(|change| change.new != NONE).map(|change| change.new);
-        let lifts = |id: &MoveId| {
-            let lifted = self.pool.get(*id).changes.iter().filter(|change| change.new == NONE);
-            lifted.into_iter().any(|lifted| changes.iter().any(|change| change.new == lifted.head))
+        let lifting = |tail: Vertex| {
+            let pool = &self.pool;
+            let lifts =
+                move |id: &MoveId| pool.get(*id).changes.iter().any(|it| it.head == tail && it.new == NONE);
+            pool.moves_at([tail].into_iter()).into_iter().filter(lifts)
         };
-        let mut stale = self.pool.moves_at(needed);
-        stale.retain(lifts);
+        let mut stale = Vec::from_iter(needed.flat_map(lifting));
         stale.extend(self.pool.moves_at(heads.clone().chain(moved.iter().copied())));
         for id in distinct(stale.into_iter()) {
             self.stirred.extend(self.pool.get(id).entries.iter().map(|entry| entry.head));

@@ -5,6 +5,7 @@
 //! away what an area gains by that. Once the incumbent is optimal in every area at one set of prices, it is optimal.
 //! `docs/internals/areas.md` has the method. Start at [`Divisible`], and then `planner.rs`.
 
+mod attempt;
 mod bookmark;
 mod bounding;
 mod clustering;
@@ -17,14 +18,20 @@ mod lp;
 mod map;
 mod mending;
 mod moves;
+mod opening;
 mod pace;
+mod partition;
 mod plan;
 mod planner;
 mod pricing;
+mod regret;
 mod rehearsal;
 mod round;
 mod separation;
+mod showing;
 mod sketch;
+mod solver;
+mod splicing;
 mod subproblem;
 mod subtours;
 mod task;

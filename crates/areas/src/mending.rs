@@ -6,12 +6,6 @@ use crate::voronoi::Voronoi;
 use rayon::prelude::*;
 use search::Cost;
 
-/// It keeps all the wishes that it can, joins what is loose by shortest paths, and prunes the branches that do not pay.
-/// `None` if the map has no plan.
-pub fn mended(map: &Map, wishes: &[Vertex]) -> Option<Forest> {
-    joined(map, wishes, |vertex| map.prize(vertex))
-}
-
 /// Mehlhorn's heuristic, for the cheapest drops of all sites, whether they pay or not.
 pub fn serving_all(map: &Map) -> Option<Forest> {
     let cheapest =

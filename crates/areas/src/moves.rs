@@ -4,6 +4,12 @@ use crate::forest::{Change, Forest, join, leader};
 use crate::map::{NONE, Vertex};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+/// From the forest to these parents, each after its vertex.
+pub fn towards(forest: &Forest, wishes: impl Iterator<Item = [Vertex; 2]>) -> Vec<Vec<Change>> {
+    let changes = wishes.map(|[head, new]| Change { head, old: forest.parent(head), new });
+    split(forest, &Vec::from_iter(changes.filter(|it| it.old != it.new)))
+}
+
 /// No move closes a cycle, or takes away a vertex that stays in use. One may start from a vertex that is idle.
 pub fn split(forest: &Forest, changes: &[Change]) -> Vec<Vec<Change>> {
     let places: FxHashMap<Vertex, u32> = changes.iter().map(|change| change.head).zip(0..).collect();

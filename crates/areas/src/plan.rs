@@ -2,7 +2,7 @@
 
 use crate::codec::{damaged, decode, encode};
 use proof::format::{Claim, Division, Record};
-use proof::{AreaReceipt, Areas, frame};
+use proof::{AreaReceipt, Areas, FileHashes, frame};
 use search::{Cost, Failure, Problem, Receipt, Solution};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -47,9 +47,10 @@ pub fn checked_bound(
     instance: &steiner::Instance,
     division: &Division,
     receipts: &[AreaReceipt],
+    made: &mut FileHashes,
 ) -> Result<Option<Cost>, Failure> {
     let Some(file) = instance.checkers_reading().transpose()? else { return Ok(None) };
-    Ok(Some(Areas::new(&file, division).map_err(rejected)?.lower_bound(receipts)))
+    Ok(Some(Areas::new(&file, division).map_err(rejected)?.lower_bound(receipts, made)))
 }
 
 fn rejected(why: impl std::fmt::Display) -> Failure {
@@ -70,8 +71,8 @@ impl Plan {
         if let Some(file) = instance.checkers_reading().transpose()? {
             // The checker looks each up among its own, which are in this order.
             tree.sort_unstable_by_key(|&[a, b]| a.min(b));
-            let (cost, bound) =
-                (file.cost_of(&tree).map_err(rejected)?, checked_bound(&instance, &division, &receipts)?);
+            let cost = file.cost_of(&tree).map_err(rejected)?;
+            let bound = checked_bound(&instance, &division, &receipts, &mut FileHashes::default())?;
             if cost != solution.cost || bound < Some(cost) {
                 return Err(rejected(format_args!(
                     "the tree costs {cost}, but its areas show only {}",

@@ -1,42 +1,44 @@
-//! Rehearsals and rounds of areas in turn, until the incumbent is optimal in every area.
+//! Keeps the areas' attempts going and rehearses their borders beside them, until the incumbent is optimal in every area.
 
 use crate::bookmark::Bookmark;
-use crate::bounding::{self, Bounding};
+use crate::bounding::{Bounding, Wishes};
 use crate::clustering;
 use crate::codec::damaged;
 use crate::division::Division;
-use crate::forest::Forest;
 use crate::map::Map;
-use crate::pace::{Knowledge, Pace};
+use crate::pace::{Pace, Threads};
+use crate::partition::Partition;
 use crate::plan::{self, Proved};
 use crate::rehearsal::{self, Rehearsal};
-use crate::round::{Outputs, Round};
-use crate::sketch;
+use crate::round::Round;
+use crate::showing::{Chore, Showing};
 use crate::tuning::{
-    COST_PER_FIRST_TEMPTATION, LEAST_OFFER_GAP, LISTEN_EVERY, OWN_GAPS_PER_LOSS, OWN_GAPS_PER_TEMPTATION,
-    ROUNDS_BEFORE_MERGES, WORK_PER_OFFER,
+    ADOPTED_VERTICES, AREAS_PER_STRAGGLER, COST_PER_FIRST_TEMPTATION, COST_PER_LOSS, JOINT_REHEARSALS,
+    LOSS_PER_TEMPTATION, NAP, OWN_GAPS_PER_LOSS, REHEARSALS_BEFORE_MERGES,
 };
+use crate::{opening, regret};
 use rayon::ThreadPool;
-use search::{Context, Cost, Failure, Instance as _, Presolved, Slice, WORKER_STACK_BYTES};
+use search::{Context, Cost, Failure, Presolved, Slice, WORKER_STACK_BYTES};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
 pub struct Planner {
     instance: Arc<steiner::Instance>,
     division: Division,
-    known: Knowledge,
+    /// From the end of the first rehearsal on.
+    bounding: Option<Bounding>,
+    /// With its windows that are under way.
+    rehearsal: Option<(Rehearsal, Option<Round<rehearsal::Note>>)>,
+    /// Areas' plans that the incumbent has yet to take from.
+    unadopted: Vec<Wishes>,
     pace: Pace,
-    stage: Stage,
-    /// The plan is new all over, so the next rehearsal first improves it along all borders.
-    is_new: bool,
+    showing: Showing,
+    reviewing: Chore,
+    /// Every area has had an attempt once, so the map has a fair bound.
+    is_bounded: bool,
+    marked: Instant,
     born: Instant,
-    /// The cost of the last plan that it offered.
-    offered: Cost,
-    /// Until then, rehearsals keep their gains to themselves.
-    offer_due: Instant,
     limits: Limits,
 }
 
@@ -44,16 +46,10 @@ pub struct Planner {
 pub struct Limits {
     /// The share of the sites above which one area makes dividing useless.
     pub most_share: f64,
+    pub mark_every: Duration,
     /// For tests: the sites of an area with several exchanges, and by how much the areas' time is divided.
     pub most_sites: Option<usize>,
     pub haste: u32,
-}
-
-enum Stage {
-    Rehearsing(Rehearsal, Option<Round<rehearsal::Note>>),
-    /// It has just given a bookmark, and the round that belongs to that comes next. It may keep the last one's areas.
-    Marked(Option<Bounding>),
-    Bounding(Bounding, Round<bounding::Note>),
 }
 
 /// `None` means that the map had better be solved whole.
@@ -68,213 +64,264 @@ impl Planner {
         context: &dyn Context,
         pool: &ThreadPool,
         limits: Limits,
-    ) -> Option<Self> {
+    ) -> Result<Option<Self>, Failure> {
         read_beside(&instance);
-        let (born, held) = (Instant::now(), context.best());
-        let all = threads(context, pool);
-        let settings = settings(&instance);
-        let (division, most_sites) = beside(pool, context, |interrupted| {
-            let map = Map::new(instance);
-            let held = held.and_then(|best| Forest::of_solution(&map, &best));
-            let forest = held.or_else(|| sketch::first_plan(&map, settings, interrupted))?;
-            tracing::debug!(cost = forest.cost(), at = ?born.elapsed(), "first plan");
-            let apart = (0..map.exchanges().len() as u32).collect();
-            let mut division = Division::new(map, forest, apart, Vec::new());
-            let count = clustering::sites(&division.map, &division.watershed).iter().sum();
-            let most_sites = limits.most_sites.unwrap_or_else(|| clustering::most_sites(count, all));
-            division.merge(&clustering::dense_borders(&division.map, &division.watershed, most_sites));
-            Some((division, most_sites))
-        })??;
+        let (born, settings, all) = (Instant::now(), settings(&instance), threads(context, pool).all);
+        let map = Map::new(instance);
+        let Some(forest) = opening::first_plan(&map, settings, context, pool)? else { return Ok(None) };
+        tracing::debug!(cost = forest.cost(), at = ?born.elapsed(), "first plan");
+        let limit = |sites| limits.most_sites.unwrap_or_else(|| clustering::most_sites(sites, all));
+        let divided = opening::beside(pool, context, || opening::divide(map, forest, limit));
+        let Some((division, most_sites)) = divided else { return Ok(None) };
         let mut sites = clustering::sites(&division.map, &division.watershed);
         sites.retain(|&count| count > 0);
-        let largest = sites.iter().copied().max()?;
+        let largest = sites.iter().copied().max().unwrap_or(0);
         tracing::debug!(areas = sites.len(), largest, at = ?born.elapsed(), "divided");
-        if largest as f64 > limits.most_share * sites.iter().sum::<usize>() as f64 {
-            return None;
+        if largest == 0 || largest as f64 > limits.most_share * sites.iter().sum::<usize>() as f64 {
+            return Ok(None);
         }
-        let mut own = Self::new(
-            division,
-            Knowledge::default(),
-            Pace::new(&sites, all, most_sites, limits.haste),
-            limits,
-        );
-        (own.born, own.is_new) = (born, true);
+        let mut own = Self::new(division, None, Pace::new(&sites, all, most_sites, limits.haste), limits);
+        own.born = born;
         pool.install(|| own.rehearse(own.division.forest.cost() / COST_PER_FIRST_TEMPTATION));
-        Some(own)
+        Ok(Some(own))
     }
 
     pub fn resume(
         instance: Arc<steiner::Instance>,
-        bookmark: Bookmark,
+        bookmark: &Bookmark,
         pool: &ThreadPool,
         limits: Limits,
     ) -> Result<Self, Failure> {
         read_beside(&instance);
-        let division = pool.install(|| bookmark.division(Map::new(instance)))?;
-        Ok(Self::new(division, bookmark.known, bookmark.pace, limits))
+        let settings = settings(&instance);
+        pool.install(|| {
+            let (division, mut partition, wishes) = bookmark.open(Map::new(instance))?;
+            // No bookmark has the areas' certificates.
+            if settings.assurance == Assurance::Certify {
+                partition.shown.fill(None);
+            }
+            let bounding = Bounding::new(&division, partition, wishes, settings);
+            Ok(Self::new(division, Some(bounding), bookmark.pace, limits))
+        })
     }
 
-    fn new(division: Division, known: Knowledge, pace: Pace, limits: Limits) -> Self {
-        let (instance, stage) = (division.map.instance.clone(), Stage::Marked(None));
-        let born = Instant::now();
+    fn new(division: Division, bounding: Option<Bounding>, pace: Pace, limits: Limits) -> Self {
         Self {
-            instance,
+            instance: division.map.instance.clone(),
             division,
-            known,
+            bounding,
+            rehearsal: None,
+            unadopted: Vec::new(),
             pace,
-            stage,
-            is_new: false,
-            born,
-            offered: Cost::MAX,
-            offer_due: born,
+            showing: Showing::default(),
+            reviewing: Chore::default(),
+            is_bounded: false,
+            marked: Instant::now(),
+            born: Instant::now(),
             limits,
         }
     }
 
     pub fn step(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
-        match std::mem::replace(&mut self.stage, Stage::Marked(None)) {
-            Stage::Rehearsing(mut rehearsal, Some(mut round)) => {
-                round.help(context)?;
-                let Some(outputs) = round.outputs()? else {
-                    self.stage = Stage::Rehearsing(rehearsal, Some(round));
-                    return GO_ON;
-                };
-                let may_merge = self.pace.rounds >= ROUNDS_BEFORE_MERGES;
-                pool.install(|| rehearsal.learn(&mut self.division, outputs, may_merge));
-                self.stage = Stage::Rehearsing(rehearsal, None);
-                GO_ON
+        self.pause_attempts(false);
+        let step = self.advance(context, pool);
+        self.pause_attempts(context.wants_pause());
+        step
+    }
+
+    fn pause_attempts(&mut self, is_paused: bool) {
+        self.bounding.iter_mut().flat_map(Bounding::attempts).for_each(|attempt| attempt.pause(is_paused));
+    }
+
+    fn advance(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
+        if let Some(bounding) = &mut self.bounding {
+            let Some(better) = bounding.collect()? else { return Ok(None) };
+            self.unadopted.extend(better);
+            self.is_bounded |= bounding.untried() == 0;
+        }
+        let (threads, is_in_hand) = (threads(context, pool), self.post_attempts(context, pool)?);
+        let is_windows_turn = self.rehearsal.as_ref().is_some_and(|(_, round)| round.is_some());
+        // On one thread the planner and its hand take turns.
+        if threads.all == 1 && is_in_hand {
+            std::thread::sleep(NAP);
+        } else if !self.unadopted.is_empty() && !is_windows_turn {
+            self.adopt(pool);
+        } else if self.rehearsal.is_some() {
+            return self.advance_rehearsal(context, pool);
+        } else if self.is_proved() {
+            self.show(true, context, pool)?;
+            return self.conclude().map(|plan| Some(Slice::Done(Presolved::Plan(plan))));
+        } else {
+            self.show(false, context, pool)?;
+            if self.is_mark_due() {
+                return self.mark(pool);
+            } else if self.is_review_due(threads) {
+                pool.install(|| self.review());
+            } else if !self.take_one_in_hand(threads)? {
+                std::thread::sleep(NAP);
             }
-            Stage::Rehearsing(rehearsal, None) => self.post_windows(rehearsal, context, pool),
-            Stage::Marked(kept) => self.post_areas(kept, context, pool),
-            Stage::Bounding(bounding, mut round) => {
-                round.help(context)?;
-                if let Some(outputs) = round.outputs()? {
-                    return self.end_areas(bounding, (outputs, round.posted.elapsed()), context, pool);
-                }
-                self.stage = Stage::Bounding(bounding, round);
-                GO_ON
-            }
+        }
+        GO_ON
+    }
+
+    /// Returns whether the planner has one in hand.
+    fn post_attempts(&mut self, context: &dyn Context, pool: &ThreadPool) -> Result<bool, Failure> {
+        let (threads, board) = (threads(context, pool), context.board());
+        let Some(bounding) = &mut self.bounding else { return Ok(false) };
+        // Hard areas are the critical path, but the first bound comes before them.
+        let reserved = if self.is_bounded { threads.all.div_ceil(2) } else { threads.all };
+        let means = (threads, reserved, self.rehearsal.is_some());
+        pool.install(|| bounding.post((&self.division.forest, &self.pace), means, &board));
+        context.interrupted();
+        Ok(bounding.attempts().any(|attempt| attempt.is_in_hand()))
+    }
+
+    /// The one that was posted last is the least likely to run elsewhere. Returns whether it took one.
+    fn take_one_in_hand(&mut self, threads: Threads) -> Result<bool, Failure> {
+        let attempts = Vec::from_iter(self.bounding.iter_mut().flat_map(Bounding::attempts));
+        if attempts.iter().any(|attempt| attempt.is_in_hand()) {
+            return Ok(false);
+        }
+        let waiting = attempts.into_iter().filter(|attempt| threads.all == 1 || attempt.is_waiting());
+        waiting.max_by_key(|attempt| attempt.posted).map_or(Ok(false), |it| it.take_in_hand().map(|()| true))
+    }
+
+    fn adopt(&mut self, pool: &ThreadPool) {
+        let mut vertices = 0;
+        let fits = |wishes: &&Wishes| {
+            vertices += wishes.len();
+            vertices - wishes.len() < ADOPTED_VERTICES
+        };
+        let count = self.unadopted.iter().take_while(fits).count();
+        let wishes = Vec::from_iter(self.unadopted.drain(..count));
+        pool.install(|| self.division.adopt(&wishes));
+    }
+
+    fn is_proved(&self) -> bool {
+        let cost = self.division.forest.cost();
+        self.bounding.as_ref().is_some_and(|it| it.is_closed() && it.partition.bound() >= cost)
+    }
+
+    fn show(&mut self, at_once: bool, context: &mut dyn Context, pool: &ThreadPool) -> Result<(), Failure> {
+        self.showing.offer(&self.division, at_once, context);
+        let Some(bounding @ Bounding { partition, .. }) = &self.bounding else { return Ok(()) };
+        if self.showing.raise_bound((&self.instance, partition), at_once, context, pool)? {
+            let (cost, own_gaps, untried) =
+                (self.division.forest.cost(), partition.own_gaps(), bounding.untried());
+            let open = partition.areas().filter(|it| it.1.is_open()).count();
+            tracing::debug!(cost, bound = self.showing.bound(), own_gaps, untried, open, at = ?self.born.elapsed(), "bounded");
+        }
+        Ok(())
+    }
+
+    /// Borders are rehearsed once nearly all their areas have a plan of their own.
+    fn is_review_due(&self, threads: Threads) -> bool {
+        self.bounding.as_ref().is_some_and(|bounding| {
+            let stragglers = (bounding.partition.areas().count() / AREAS_PER_STRAGGLER).min(threads.all / 2);
+            bounding.is_closed() || bounding.untried() <= stragglers && self.reviewing.is_due(false)
+        })
+    }
+
+    /// Begins a rehearsal, if the borders lose enough beside the areas' own gaps.
+    fn review(&mut self) {
+        let Some(bounding @ Bounding { partition, wishes, .. }) = &self.bounding else { return };
+        self.division.shelved.clear();
+        let regrets = self.reviewing.run(|| regret::all(&self.division, partition, wishes));
+        let least =
+            (partition.own_gaps() / OWN_GAPS_PER_LOSS).min(self.division.forest.cost() / COST_PER_LOSS);
+        let (_, loss) = regret::pins(partition, &regrets);
+        if loss > least || bounding.is_closed() {
+            let all: Cost = regrets.iter().map(|it| it.loss).sum();
+            tracing::debug!(loss, all, least, at = ?self.born.elapsed(), "reviewed");
+            self.division.grant(regrets.into_iter().map(|it| it.changes).filter(|it| !it.is_empty()));
+            self.rehearse(least / LOSS_PER_TEMPTATION);
         }
     }
 
     fn rehearse(&mut self, tolerance: Cost) {
-        let is_new = std::mem::take(&mut self.is_new);
+        // The plan is then new all over, so it is first improved along all borders.
+        let is_new = self.pace.rehearsals < JOINT_REHEARSALS;
         if is_new {
             let Division { map, watershed, .. } = &self.division;
             self.division.merge(&clustering::dense_borders(map, watershed, self.pace.most_sites));
             self.division.stir_borders();
         }
-        self.stage = Stage::Rehearsing(Rehearsal::new(is_new, self.pace.terms(tolerance)), None);
+        self.rehearsal = Some((Rehearsal::new(is_new, self.pace.terms(tolerance)), None));
     }
 
-    fn post_windows(
-        &mut self,
-        mut rehearsal: Rehearsal,
-        context: &mut dyn Context,
-        pool: &ThreadPool,
-    ) -> Step {
-        while pool.install(|| self.division.reprice()) {
-            if context.wants_pause() || context.interrupted() {
-                self.stage = Stage::Rehearsing(rehearsal, None);
-                return GO_ON;
+    fn advance_rehearsal(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
+        let Some((rehearsal, windows)) = &mut self.rehearsal else { return GO_ON };
+        if let Some(round) = windows {
+            round.help(context)?;
+            if let Some(outputs) = pool.install(|| round.outputs())? {
+                let may_merge = self.pace.rehearsals >= REHEARSALS_BEFORE_MERGES;
+                pool.install(|| rehearsal.learn(&mut self.division, outputs, may_merge));
+                *windows = None;
+            }
+        } else if !pool.install(|| self.division.reprice()) {
+            let tasks = pool.install(|| rehearsal.tasks(&mut self.division, settings(&self.instance)));
+            if tasks.is_empty() {
+                return self.end_rehearsal(context, pool);
+            }
+            *windows = Some(Round::post("windows", tasks, context));
+            // The first rehearsal gains little on a plan that the areas are about to replace.
+            if self.pace.rehearsals > 0 || context.best().is_none() {
+                self.show(false, context, pool)?;
             }
         }
-        let tasks = pool.install(|| rehearsal.tasks(&mut self.division, settings(&self.instance)));
-        tracing::debug!(at = ?self.born.elapsed(), "cut");
-        if tasks.is_empty() {
-            return self.mark(None, context, pool);
-        }
-        self.stage = Stage::Rehearsing(rehearsal, Some(Round::post("windows", tasks, context)));
-        // The first rehearsals gain little on a plan that the areas are about to replace.
-        if self.offered == Cost::MAX || self.pace.rounds > 0 && Instant::now() >= self.offer_due {
-            self.offer(context);
-        }
         GO_ON
     }
 
-    fn mark(&mut self, kept: Option<Bounding>, context: &dyn Context, pool: &ThreadPool) -> Step {
-        self.pace.threads = threads(context, pool);
-        self.stage = Stage::Marked(kept);
-        Ok(Some(Slice::Bookmark(pool.install(|| Bookmark::write(&self.division, &self.known, self.pace)))))
-    }
-
-    fn post_areas(&mut self, kept: Option<Bounding>, context: &mut dyn Context, pool: &ThreadPool) -> Step {
-        let settings = settings(&self.instance);
-        let bounding =
-            kept.unwrap_or_else(|| pool.install(|| Bounding::new(&self.division, &mut self.known, settings)));
-        let tasks = pool.install(|| bounding.tasks(&self.known, self.pace, settings));
-        if tasks.is_empty() {
-            return self.conclude(bounding).map(|plan| Some(Slice::Done(Presolved::Plan(plan))));
-        } else if bounding.largest_share > self.limits.most_share {
-            self.offer(context);
+    /// The areas follow the new borders and prices, wherever that is worth their work so far.
+    fn end_rehearsal(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
+        (self.rehearsal, self.pace.rehearsals) = (None, self.pace.rehearsals + 1);
+        let Self { division, bounding, showing, instance, .. } = self;
+        let count = pool.install(|| match bounding {
+            Some(bounding) => {
+                let Bounding { partition, wishes, .. } = &*bounding;
+                showing.keep(partition);
+                let (pinned, _) = regret::pins(partition, &regret::all(division, partition, wishes));
+                bounding.redraw(division, &pinned)
+            }
+            None => {
+                let (partition, wishes) = (Partition::of(division), division.forest.parents().to_vec());
+                bounding.insert(Bounding::new(division, partition, wishes, settings(instance))).untried()
+            }
+        });
+        tracing::debug!(count, at = ?self.born.elapsed(), "cut out");
+        let is_lopsided = |it: &Bounding| it.partition.largest_share() > self.limits.most_share;
+        if self.bounding.as_ref().is_some_and(is_lopsided) {
+            self.show(true, context, pool)?;
             return Ok(None);
         }
-        self.stage = Stage::Bounding(bounding, Round::post("areas", tasks, context));
-        tracing::debug!(at = ?self.born.elapsed(), "posted");
-        if self.pace.rounds > 0 {
-            self.offer(context);
-        }
-        GO_ON
+        self.post_attempts(context, pool)?;
+        if count > 0 { self.mark(pool) } else { GO_ON }
     }
 
-    fn end_areas(
-        &mut self,
-        mut bounding: Bounding,
-        (outputs, took): (Outputs<bounding::Note>, Duration),
-        context: &mut dyn Context,
-        pool: &ThreadPool,
-    ) -> Step {
-        self.division.shelved.clear();
-        let Some(wishes) = pool.install(|| bounding.learn(&mut self.known, outputs)) else { return Ok(None) };
-        let (receipts, is_first) = (bounding.receipts(&self.known), self.pace.rounds == 0);
-        let (checked, is_new) = pool.join(
-            || plan::checked_bound(&self.instance, &bounding.division, &receipts),
-            || {
-                let is_new = is_first && self.division.adopt(&wishes);
-                if !is_new {
-                    self.division.grant(&wishes);
-                }
-                is_new
-            },
-        );
-        let (cost, bound) = (self.division.forest.cost(), bounding.bound(&self.known));
-        context.raise_bound(checked?.unwrap_or(bound + self.instance.offset()));
-        // The rest of the gap is lost at the borders, and only other prices mend that.
-        let own_gaps = bounding.own_gaps(&self.known);
-        let loss = cost.saturating_sub(bound + own_gaps);
-        let subtours = bounding.division.subtours.len();
-        tracing::debug!(cost, bound, own_gaps, loss, subtours, at = ?self.born.elapsed(), "bounded");
-        self.pace.end_round(took, own_gaps > 0);
-        self.is_new |= is_new;
-        self.offer(context);
-        if own_gaps > loss.saturating_mul(OWN_GAPS_PER_LOSS) {
-            return self.mark(Some(bounding), context, pool);
-        }
-        pool.install(|| self.rehearse(own_gaps / OWN_GAPS_PER_TEMPTATION));
-        GO_ON
+    fn is_mark_due(&self) -> bool {
+        self.bounding.as_ref().is_some_and(|it| it.has_news)
+            && self.marked.elapsed() >= self.limits.mark_every
     }
 
-    fn offer(&mut self, context: &mut dyn Context) {
-        if self.division.forest.cost() < self.offered {
-            // This passes on the tasks that were just posted, so that others work while the plan is verified.
-            context.interrupted();
-            let began = Instant::now();
-            self.offered = self.division.forest.cost();
-            self.division.forest.solution(&self.division.map).into_iter().for_each(|it| context.offer(it));
-            self.offer_due = Instant::now() + LEAST_OFFER_GAP.max(began.elapsed() * WORK_PER_OFFER);
-            tracing::debug!(at = ?self.born.elapsed(), "offered");
-        }
+    fn mark(&mut self, pool: &ThreadPool) -> Step {
+        let Some(Bounding { partition, wishes, has_news, .. }) = &mut self.bounding else { return GO_ON };
+        *has_news = false;
+        let bookmark = pool.install(|| Bookmark::write(&self.division, partition, wishes, self.pace));
+        tracing::debug!(bytes = bookmark.len(), at = ?self.born.elapsed(), "marked");
+        self.marked = Instant::now();
+        Ok(Some(Slice::Bookmark(bookmark)))
     }
 
-    fn conclude(&self, bounding: Bounding) -> Result<Vec<u8>, Failure> {
-        debug_assert_eq!(bounding.bound(&self.known), self.division.forest.cost());
+    fn conclude(&mut self) -> Result<Vec<u8>, Failure> {
+        let Bounding { partition, certificates, .. } = self.bounding.take().ok_or_else(damaged)?;
+        debug_assert_eq!(partition.bound(), self.division.forest.cost());
         let solution = self.division.forest.solution(&self.division.map).ok_or_else(damaged)?;
+        let division = partition.renumbered();
         let records = match settings(&self.instance).assurance {
-            Assurance::Certify => plan::records(&bounding.division, bounding.certificates(&self.known))?,
+            Assurance::Certify => plan::records(&division, certificates.into_values().collect())?,
             _ => Vec::new(),
         };
-        let receipts = bounding.receipts(&self.known);
-        Ok(Proved { solution, receipts, records, division: bounding.division }.encode())
+        Ok(Proved { solution, receipts: partition.receipts(), records, division }.encode())
     }
 }
 
@@ -285,27 +332,8 @@ fn settings(instance: &steiner::Instance) -> Settings {
     settings
 }
 
-/// Runs long work on the pool, while this thread listens to the context.
-fn beside<T: Send>(
-    pool: &ThreadPool,
-    context: &dyn Context,
-    work: impl FnOnce(&(dyn Fn() -> bool + Sync)) -> T + Send,
-) -> Option<T> {
-    let (is_interrupted, (done, result)) = (&AtomicBool::new(false), mpsc::channel());
-    pool.in_place_scope(|scope| {
-        scope.spawn(move |_| _ = done.send(work(&|| is_interrupted.load(Relaxed))));
-        loop {
-            match result.recv_timeout(LISTEN_EVERY) {
-                Err(RecvTimeoutError::Timeout) => is_interrupted.store(context.interrupted(), Relaxed),
-                ended => return ended.ok(),
-            }
-        }
-    })
-}
-
-/// Of all machines that would take its tasks.
-fn threads(context: &dyn Context, pool: &ThreadPool) -> usize {
-    pool.current_num_threads() + context.helpers()
+fn threads(context: &dyn Context, pool: &ThreadPool) -> Threads {
+    Threads { all: pool.current_num_threads() + context.helpers(), here: pool.current_num_threads() }
 }
 
 /// The checker takes seconds to read a large file. If there is no thread for that, its first use reads it.

@@ -8,7 +8,7 @@ use crate::map::Vertex;
 use crate::moves;
 use crate::round::Outputs;
 use crate::subtours::distinct;
-use crate::task::{self, Order, Solved};
+use crate::task::{self, Hint, Order, Solved};
 use crate::tuning::{
     JOINT_HOPS, PRICED_ROUNDS, QUIET_ROUNDS, SPOT_HOPS, STRIP_HOPS, STUBBORN_ROUNDS, WINDOW_TIME,
 };
@@ -104,16 +104,10 @@ impl Rehearsal {
             let windows = division.scene(area).around(&seeds, hops, conflict.is_none());
             windows.into_iter().map(move |(subproblem, window)| {
                 let time_limit = (WINDOW_TIME.0 + WINDOW_TIME.1 * subproblem.site_count() as u32) * patience;
-                let order = Order {
-                    settings,
-                    start: window.start.clone(),
-                    time_limit,
-                    wanted_gap_ppm: None,
-                    may_go_on: false,
-                    checkpoint: None,
-                };
+                let order = Order { settings, attempt: patience };
+                let hint = Hint { start: window.start.clone(), time_limit, ..Hint::default() };
                 let note = Note { window, is_relaxed: area.is_some(), conflict: conflict.take() };
-                (task::task(Block::new(encode(&subproblem)), &order).lasting(time_limit), note)
+                (task::task(Block::new(encode(&subproblem)), &order, &hint).lasting(time_limit), note)
             })
         };
         wishes.into_par_iter().with_max_len(1).flat_map_iter(tasks).collect()
@@ -135,7 +129,7 @@ impl Rehearsal {
     /// Unless it `may_merge`, a conflict that no better plan ends is left in the gap for now.
     pub fn learn(&mut self, division: &mut Division, outputs: Outputs<Note>, may_merge: bool) {
         let split = |(note, solved): (Note, Option<Solved>)| {
-            let changes = solved.map(|solved| note.window.changes(&solved.parents(&note.window.start)));
+            let changes = solved.map(|solved| note.window.changes(&solved.parents));
             (moves::split(&division.forest, &changes.unwrap_or_default()), note)
         };
         let (mut all, mut lasting) = (Vec::new(), Vec::new());

@@ -2,6 +2,7 @@
 
 use crate::codec::decode;
 use crate::task::{Solved, run_task};
+use rayon::prelude::*;
 use search::tasks::{Batch, Task};
 use search::{Context, Failure};
 use std::cmp::Reverse;
@@ -18,7 +19,7 @@ pub struct Round<Note> {
 /// `None` in place of a solution means that the subproblem was refused.
 pub type Outputs<Note> = Vec<(Note, Option<Solved>)>;
 
-impl<Note> Round<Note> {
+impl<Note: Send> Round<Note> {
     pub fn post(kind: &'static str, mut tasks: Vec<(Task, Note)>, context: &dyn Context) -> Self {
         tasks.sort_by_key(|(task, _)| Reverse(task.guess()));
         let (tasks, notes) = tasks.into_iter().unzip();
@@ -33,7 +34,7 @@ impl<Note> Round<Note> {
     /// Once every task has one.
     pub fn outputs(&mut self) -> Result<Option<Outputs<Note>>, Failure> {
         let Some(outputs) = self.batch.outputs() else { return Ok(None) };
-        let notes = std::mem::take(&mut self.notes).into_iter();
+        let notes = std::mem::take(&mut self.notes).into_par_iter();
         let outputs: Outputs<Note> = notes
             .zip(outputs)
             .map(|(note, output)| Ok((note, decode(&output)?)))
@@ -43,8 +44,8 @@ impl<Note> Round<Note> {
         tracing::debug!(
             count = outputs.len(),
             open = solved().filter(|it| it.bound < it.cost).count(),
-            work = ?solved().map(|it| it.took).sum::<Duration>(),
-            longest = ?solved().map(|it| it.took).max().unwrap_or_default(),
+            work = ?solved().map(|it| it.age).sum::<Duration>(),
+            longest = ?solved().map(|it| it.age).max().unwrap_or_default(),
             took = ?self.posted.elapsed(),
             "solved {}",
             self.kind

@@ -1,29 +1,34 @@
 //! A first plan in time that threads share: a crude forest parts the map, and the solver's heuristics take each part.
 
+use crate::codec::encode;
 use crate::forest::Forest;
 use crate::map::{Map, Vertex};
-use crate::mending;
+use crate::round::Outputs;
+use crate::task::{self, Hint, Order};
+use crate::tuning::SKETCH_TIME_PER_SITE;
 use crate::watershed::Watershed;
-use crate::window::Scene;
+use crate::window::{Scene, Window};
 use rayon::prelude::*;
+use search::tasks::{Block, Task};
 use steiner::{Assurance, Settings};
 
-/// `None` if the map has no plan. Parts that are not begun when it is `interrupted` stay crude.
-pub fn first_plan(map: &Map, settings: Settings, interrupted: &(dyn Fn() -> bool + Sync)) -> Option<Forest> {
-    let crude = mending::serving_all(map)?;
-    let mut parts = Watershed::new(map, &crude, (0..map.exchanges().len() as u32).collect()).members();
-    parts.sort_by_key(|members| std::cmp::Reverse(members.len()));
-    let improve = |members: Vec<Vertex>| {
-        let (part, window) = Scene { map, forest: &crude, relaxed: None }.whole(&members);
-        let file = part.file();
-        let instance =
-            steiner::Instance::parse(file.as_bytes(), settings.with_assurance(Assurance::Plain)).ok()?;
-        let solution = instance.first_solution(interrupted)?;
-        Some(Vec::from_iter(window.wishes(&part.parents(&instance, &solution)?)))
+/// One for each exchange's tree.
+pub fn tasks(map: &Map, crude: &Forest, settings: Settings) -> Vec<(Task, Window)> {
+    let parts = Watershed::new(map, crude, (0..map.exchanges().len() as u32).collect()).members();
+    let order = Order { settings: settings.with_assurance(Assurance::Plain), attempt: 0 };
+    let task = |members: Vec<Vertex>| {
+        let (part, window) = Scene { map, forest: crude, relaxed: None }.whole(&members);
+        let task = task::task(Block::new(encode(&part)), &order, &Hint::default());
+        (task.lasting(SKETCH_TIME_PER_SITE * part.site_count() as u32), window)
     };
-    let wishes: Vec<_> =
-        parts.into_iter().take_while(|_| !interrupted()).par_bridge().filter_map(improve).collect();
+    parts.into_par_iter().with_max_len(1).map(task).collect()
+}
+
+pub fn first_plan(map: &Map, crude: Forest, outputs: Outputs<Window>) -> Forest {
     let mut parents = crude.parents().to_vec();
-    wishes.into_iter().flatten().for_each(|[head, parent]| parents[head as usize] = parent);
-    Forest::new(map, parents).filter(|own| own.cost() < crude.cost()).or(Some(crude))
+    for (window, solved) in outputs {
+        let wishes = solved.iter().flat_map(|solved| window.wishes(&solved.parents));
+        wishes.for_each(|[head, parent]| parents[head as usize] = parent);
+    }
+    Forest::new(map, parents).filter(|own| own.cost() < crude.cost()).unwrap_or(crude)
 }

@@ -36,10 +36,15 @@ pub fn holds(subtour: &Subtour, vertex: Vertex) -> bool {
 
 /// Whether the forest meets it with equality. A price on any other would leave a gap.
 pub fn is_tight(subtour: &Subtour, forest: &Forest) -> bool {
+    slack(subtour, forest) == 0
+}
+
+/// How many more times than it must the forest enters it.
+pub fn slack(subtour: &Subtour, forest: &Forest) -> usize {
     let enters = |&&vertex: &&Vertex| {
         forest.is_laid(vertex) && (forest.is_exchange(vertex) || !holds(subtour, forest.parent(vertex)))
     };
-    subtour.inside.iter().filter(enters).count() == usize::from(forest.is_laid(subtour.sink))
+    subtour.inside.iter().filter(enters).count() - usize::from(forest.is_laid(subtour.sink))
 }
 
 pub type MoveId = u32;
@@ -77,6 +82,12 @@ fn unlist(index: &mut FxHashMap<Vertex, Vec<u32>>, vertex: Vertex, id: u32) {
 }
 
 impl Pool {
+    pub fn of(subtours: impl IntoIterator<Item = Subtour>) -> Self {
+        let mut pool = Self::default();
+        subtours.into_iter().for_each(|subtour| _ = pool.add_subtour(subtour));
+        pool
+    }
+
     pub fn subtour(&self, id: SubtourId) -> &Subtour {
         &self.subtours[&id].0
     }

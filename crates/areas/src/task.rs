@@ -1,142 +1,128 @@
-//! Solves one subproblem, on any machine, as `solve` would.
+//! One attempt at a subproblem, on any machine. An open area's solver stays in that machine's memory for the next.
 
-use crate::codec::{decode, encode};
+use crate::codec::{damaged, decode, encode};
 use crate::map::Vertex;
-use crate::subproblem::Subproblem;
-use crate::tuning::{OVERTIME, PATIENCE};
-use local::{Checkpoint, Options, Run};
-use proof::AreaReceipt;
+pub use crate::solver::Solved;
+use crate::solver::{self, Solver};
+use crate::tuning::{FIRST_GAP, LEAST_KEPT_SITES, OVERTIME};
+use search::Failure;
 use search::tasks::{Block, Output, Task};
-use search::{Archive, Cost, Failure, Instance as _};
 use serde::{Deserialize, Serialize};
-use std::io::{self, Write};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::cmp::Reverse;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
-pub const KIND: &str = "area";
+const KIND: &str = "area?";
 
 #[derive(Serialize, Deserialize)]
 pub struct Order {
     pub settings: Settings,
+    /// It tells a subproblem's tasks apart.
+    pub attempt: u32,
+}
+
+/// What a successor of the planner could not repeat.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Hint {
     /// Each vertex's parent in the incumbent.
     #[serde(with = "crate::columns::parents")]
     pub start: Vec<Vertex>,
+    /// With none it gets only the heuristics.
     pub time_limit: Duration,
-    /// It goes into overtime while its gap is wider. A window is solved only for its plan, and has none.
-    pub wanted_gap_ppm: Option<u32>,
-    /// Whether a checkpoint is wanted, if it stays open though it has the wanted gap.
-    pub may_go_on: bool,
-    /// Where an earlier try stopped, if any did.
-    pub checkpoint: Option<Checkpoint>,
+    /// It gets so much more if the last attempt's solver is not here.
+    pub to_catch_up: Duration,
+    /// It goes into overtime until it is near its optimum, since one poor bound would spoil the whole map's.
+    pub needs_bound: bool,
+    /// How many sites the paused solvers of a machine may have in all. With none this one is not kept.
+    pub kept_sites: usize,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Solved {
-    /// The parents that differ from the start's, each after its place there.
-    changed: Vec<(u32, Vertex)>,
-    pub cost: Cost,
-    pub bound: Cost,
-    pub receipt: Option<AreaReceipt>,
-    #[serde(with = "serde_bytes")]
-    pub certificate: Vec<u8>,
-    pub checkpoint: Option<Checkpoint>,
-    pub took: Duration,
-}
-
-impl Solved {
-    pub fn parents(&self, start: &[Vertex]) -> Vec<Vertex> {
-        let mut parents = start.to_vec();
-        for &(place, parent) in &self.changed {
-            parents.get_mut(place as usize).into_iter().for_each(|own| *own = parent);
-        }
-        parents
-    }
-}
-
-pub fn task(subproblem: Block, order: &Order) -> Task {
+pub fn task(subproblem: Block, order: &Order, hint: &Hint) -> Task {
     // Whoever made an earlier job's output may have been revoked since.
     let is_checked = order.settings.assurance != Assurance::Plain;
-    Task::new(KIND, vec![subproblem, Block::new(encode(order))]).reusable(is_checked)
+    Task::new(KIND, vec![subproblem, Block::new(encode(order)), Block::new(encode(hint))])
+        .reusable(is_checked)
 }
 
 /// Runs an area's task, or any of the plain solver's.
 pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Output>, Failure> {
-    let (KIND, [subproblem, order]) = (task.kind(), task.inputs()) else {
+    let (KIND, [subproblem, order, hint]) = (task.kind(), task.inputs()) else {
         return steiner::run_task(task, interrupted);
     };
-    let (subproblem, order): (Subproblem, Order) = (decode(subproblem.bytes())?, decode(order.bytes())?);
-    let solved = solve(&subproblem, order, task.threads(), interrupted)?;
-    Ok((!interrupted()).then(|| encode(&solved).into()))
-}
-
-/// `None` if its costs are too large for an instance of its own, or if it was interrupted.
-fn solve(
-    subproblem: &Subproblem,
-    order: Order,
-    threads: usize,
-    interrupted: &dyn Fn() -> bool,
-) -> Result<Option<Solved>, Failure> {
-    let (began, file) = (Instant::now(), subproblem.file().into_bytes());
-    let parsed =
-        steiner::Instance::parse(&[&subproblem.start(&order.start), &file[..]].concat(), order.settings);
-    let Ok(instance) = parsed.map(Arc::new) else { return Ok(None) };
-    let fragments = Fragments::default();
-    let is_certified = order.settings.assurance == Assurance::Certify;
-    let archive = is_certified.then(|| Archive::new(fragments.clone(), u64::MAX));
-    let options = Options { threads, ..Options::default() };
-    let run = Run::new(instance.clone(), &options, None, archive.clone(), order.checkpoint)?;
-    let own = |cost: Cost| cost.saturating_sub(instance.offset());
-    // One area with a poor bound would spoil the whole map's.
-    let lacks_bound = |gap_ppm: u32| {
-        let (view, share) = (run.view(), 1.0 - f64::from(gap_ppm) / 1e6);
-        view.best.is_none_or(|best| (own(view.lower_bound) as f64) < own(best.cost) as f64 * share)
+    let (began, berth) = (Instant::now(), Berth::of(subproblem).ok_or_else(damaged)?);
+    let (Order { settings, attempt }, hint): (_, Hint) = (decode(order.bytes())?, decode(hint.bytes())?);
+    if hint.time_limit.is_zero() {
+        let sketched = solver::sketch(&decode(subproblem.bytes())?, settings, interrupted);
+        return Ok((!interrupted()).then(|| encode(&sketched).into()));
+    }
+    let _running = berth.users.clone();
+    let paused = lock(&berth.paused).take_if(|(own, _)| *own == settings);
+    let (is_warm, threads) = (paused.is_some(), task.threads());
+    let mut solver = match paused {
+        Some((_, solver)) => solver,
+        None => match Solver::new(decode(subproblem.bytes())?, &hint.start, settings, threads)? {
+            Some(solver) => solver,
+            None => return Ok(Some(encode(&None::<Solved>).into())),
+        },
     };
-    let has_time = || {
-        began.elapsed() < order.time_limit
-            || began.elapsed() < order.time_limit * OVERTIME && order.wanted_gap_ppm.is_some_and(lacks_bound)
-    };
-    run.finish(PATIENCE, || !interrupted() && has_time())?;
+    let limit = hint.time_limit + hint.to_catch_up * u32::from(!is_warm);
+    let has_time =
+        |gap| began.elapsed() < limit * if hint.needs_bound && gap > FIRST_GAP { OVERTIME } else { 1 };
+    solver.work(threads, has_time, interrupted)?;
     if interrupted() {
         return Ok(None);
     }
-
-    let view = run.view();
-    let cost = view.best.as_ref().map_or_else(|| subproblem.cost(&order.start), |best| own(best.cost));
-    let bound = own(view.lower_bound);
-    let parents = view.best.and_then(|best| subproblem.parents(&instance, &best)).unwrap_or_default();
-    let reading = instance.checkers_reading().transpose()?;
-    let mut certificate = run.preamble(&|| !interrupted())?.unwrap_or_default();
-    if let Some(archive) = archive.filter(|_| !certificate.is_empty()) {
-        certificate
-            .extend(&fragments.0.lock().unwrap_or_else(PoisonError::into_inner)[archive.start() as usize..]);
+    let solved = solver.report(hint.start, interrupted)?;
+    if hint.kept_sites > 0 {
+        let (sites, gap) = (solver.sites(), solved.cost.saturating_sub(solved.bound));
+        tracing::debug!(sites, attempt, is_warm, threads, gap, ?limit, took = ?began.elapsed(), "attempted");
+        if gap > 0 {
+            berth.keep(settings, solver, hint.kept_sites);
+        }
     }
-    if order.wanted_gap_ppm.is_some() && bound < cost {
-        let sites = subproblem.site_count();
-        tracing::debug!(sites, threads, cost, gap = cost - bound, limit = ?order.time_limit, took = ?began.elapsed(), "an area is open");
-    }
-    let goes_on =
-        (order.may_go_on || order.wanted_gap_ppm.is_some_and(lacks_bound)) && bound < cost && !is_certified;
-    Ok(Some(Solved {
-        changed: (0..).zip(parents).filter(|&(at, new)| order.start.get(at as usize) != Some(&new)).collect(),
-        cost,
-        bound,
-        receipt: reading.map(|area| AreaReceipt::issue(&file, &area, view.lower_bound)),
-        certificate,
-        checkpoint: goes_on.then(|| run.checkpoint()),
-        took: began.elapsed(),
-    }))
+    Ok((!interrupted()).then(|| encode(&Some(solved)).into()))
 }
 
-#[derive(Clone, Default)]
-struct Fragments(Arc<Mutex<Vec<u8>>>);
+pub fn is_running_here(task: &Task) -> bool {
+    task.inputs().first().and_then(Berth::of).is_some_and(|berth| Arc::strong_count(&berth.users) > 1)
+}
 
-impl Write for Fragments {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).write(bytes)
+/// It hangs on the subproblem's block, so a paused solver goes when nobody has a use for that.
+#[derive(Default)]
+struct Berth {
+    paused: Mutex<Option<(Settings, Solver)>>,
+    /// Each attempt that runs holds a copy.
+    users: Arc<()>,
+}
+
+/// This machine's berths that have a solver, with its sites and its age.
+static TAKEN: Mutex<Vec<(Weak<Berth>, usize, Duration)>> = Mutex::new(Vec::new());
+
+impl Berth {
+    fn of(subproblem: &Block) -> Option<&Arc<Self>> {
+        subproblem.decoded(|_| Arc::default())
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    /// Others go until there is room for it, and first those that have done the least.
+    fn keep(self: &Arc<Self>, settings: Settings, solver: Solver, most_sites: usize) {
+        let (sites, mut taken) = (solver.sites().max(LEAST_KEPT_SITES), lock(&TAKEN));
+        let is_other = |it: Arc<Self>| !Arc::ptr_eq(&it, self) && lock(&it.paused).is_some();
+        taken.retain(|(berth, ..)| berth.upgrade().is_some_and(is_other));
+        taken.sort_by_key(|&(.., age)| Reverse(age));
+        let age = solver.age;
+        let mut evicted = Vec::from_iter(lock(&self.paused).replace((settings, solver)));
+        while taken.iter().map(|it| it.1).sum::<usize>() + sites > most_sites
+            && let Some((youngest, ..)) = taken.pop()
+        {
+            evicted.extend(youngest.upgrade().and_then(|berth| lock(&berth.paused).take()));
+        }
+        taken.push((Arc::downgrade(self), sites, age));
+        // Freeing them takes a while.
+        drop(taken);
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,4 +1,4 @@
-//! Every constant that was chosen by measuring. `journal/areas.md` has the figures.
+//! Every constant that was chosen by measuring. `journal/towns-as-areas.md` and `areas-without-rounds.md` have the figures.
 
 use search::Cost;
 use std::time::Duration;
@@ -25,35 +25,61 @@ pub const MOST_SITES: [usize; 2] = [60_000, 250_000];
 /// An area with more sites has a city's grid of streets, and each further site takes the second time.
 pub const EASY_SITES: usize = 8000;
 pub const TIME_PER_SITE: [Duration; 2] = [Duration::from_micros(100), Duration::from_micros(300)];
+pub const SKETCH_TIME_PER_SITE: Duration = Duration::from_micros(10);
 pub const LEAST_TIME: Duration = Duration::from_secs(1);
-/// An area may take so many times its limit to reach the gap that it had before, and at least this one.
+/// An area's first attempt may take so many times its limit to come within this share of its optimum.
 pub const OVERTIME: u32 = 6;
-pub const FIRST_GAP_PPM: u32 = 2000;
-/// How long a solver that is out of time may take to stop.
-pub const PATIENCE: Duration = Duration::from_secs(3);
-/// A round waits for its largest areas. One with the work of n slices gets so many times the square of n threads.
-pub const THREADS_PER_DUE: f64 = 2.0;
-/// Of the time of a round, while any area is open.
-pub const SLICE_GROWTH: f64 = 1.5;
-/// New prices make a hard area start again. So they wait while the areas' own gaps are so many times what the old ones lose.
-pub const OWN_GAPS_PER_LOSS: Cost = 3;
+pub const FIRST_GAP: f64 = 0.002;
+/// The first bound waits for the largest areas. More threads than these would mostly idle, while small areas wait for them.
+pub const FIRST_THREADS: usize = 8;
+/// An area's speed grows by this power of its threads, and needs so many sites for each.
+pub const SCALING: f64 = 0.6;
+pub const SITES_PER_THREAD: usize = 3000;
+/// A further attempt lasts this part of all before it. With no paused solver at hand it gets so many times their time too.
+pub const AGE_PER_ATTEMPT: f64 = 0.4;
+pub const CATCHING_UP: f64 = 1.5;
+/// Paused solvers take about 6 kB a site, and a small one counts as having so many.
+pub const KEPT_SITES_PER_THREAD: usize = 120_000;
+pub const LEAST_KEPT_SITES: usize = 5000;
+/// An area begins again for a loss at its borders that passes its own gap, or this part of its cost.
+pub const COST_PER_STAKE: Cost = 5000;
+/// Borders are rehearsed for a loss of this part of the areas' own gaps, or of the whole cost.
+pub const OWN_GAPS_PER_LOSS: Cost = 4;
+pub const COST_PER_LOSS: Cost = 20_000;
+/// Areas with no loss of their own begin again too, while their stakes add up to this part of the loss.
+pub const LOSS_PER_FELLOW: Cost = 8;
+/// Borders are rehearsed while one area in so many has yet to end its first attempt.
+pub const AREAS_PER_STRAGGLER: usize = 20;
 /// A window that is not solved in the first time, and the second for each site, still gives its best moves.
 pub const WINDOW_TIME: (Duration, Duration) = (Duration::from_millis(100), Duration::from_micros(60));
 /// Later rehearsals must miss no move, so their windows get up to so many times as long.
 pub const MOST_WINDOW_PATIENCE: u32 = 5;
 
-/// Rehearsals take at most this share of a round's time before the first, and before any other.
-pub const REHEARSAL_PER_SLICE: [f64; 2] = [0.25, 1.5];
-/// They end sooner, after so many rounds whose moves gain less than this part of the areas' own gaps.
-/// Before the first round, whose plans undo much of their work, it is a part of the cost.
+/// The first rehearsal, and any other, takes at most this share of the time of all first attempts.
+pub const REHEARSAL_PER_SLICE: [f64; 2] = [1.0, 1.5];
+/// It ends sooner, after so many rounds whose moves gain less than this part of the least loss that starts one.
+/// In the first, whose work the areas' plans partly undo, it is a part of the cost.
 pub const QUIET_ROUNDS: usize = 2;
-pub const OWN_GAPS_PER_TEMPTATION: Cost = 25;
-pub const COST_PER_FIRST_TEMPTATION: Cost = 5000;
+pub const LOSS_PER_TEMPTATION: Cost = 3;
+pub const COST_PER_FIRST_TEMPTATION: Cost = 20_000;
+/// So many begin with windows of the true problem along all borders.
+pub const JOINT_REHEARSALS: u32 = 2;
 /// For a cancel, during the planner's own long steps.
 pub const LISTEN_EVERY: Duration = Duration::from_millis(20);
-/// An offer is verified and sent to other machines. The next waits so many times as long as it took, and at least so long.
-pub const WORK_PER_OFFER: u32 = 8;
-pub const LEAST_OFFER_GAP: Duration = Duration::from_secs(2);
+/// Between two looks for outputs, and the vertices of the areas whose plans are taken between two.
+pub const NAP: Duration = Duration::from_millis(3);
+pub const ADOPTED_VERTICES: usize = 1 << 20;
+/// By another thread of this machine, if one is free.
+pub const TIME_TO_BE_TAKEN: Duration = Duration::from_millis(30);
+/// Of the planner, before the attempt that it has in hand stops too.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A chore waits so many times as long as it last took, which counts as at least so long.
+/// The second is for a gain of at least this part of the gap.
+pub const WAIT_PER_WORK: [u32; 2] = [12, 3];
+pub const LEAST_WAIT: Duration = Duration::from_millis(100);
+pub const GAP_PER_URGENT_GAIN: Cost = 8;
+/// A bookmark crosses the slow links.
+pub const MARK_EVERY: Duration = Duration::from_secs(15);
 /// A border that still has moves after so many rounds of windows is cheaper to give up than to price.
 pub const PRICED_ROUNDS: usize = 4;
 /// After so many it goes though its area gets so many times too large. Rehearsals that do not halve their gains in so many end.
@@ -69,8 +95,8 @@ pub const IDLE_STREETS_PER_HOP: usize = 3;
 pub const WINDOW_VERTICES: [usize; 2] = [1500, 6000];
 pub const OVERLAP_HOPS: usize = 1;
 
-/// Merging makes the hardest areas larger, and a conflict leaves little gap. So it waits for so many rounds of areas.
-pub const ROUNDS_BEFORE_MERGES: u32 = 2;
+/// Merging makes the hardest areas larger, and a conflict leaves little gap. So it waits for so many rehearsals.
+pub const REHEARSALS_BEFORE_MERGES: u32 = 2;
 /// By how many median edges a move should lose, so that one that is much like it loses too.
 pub const MARGIN_IN_EDGES: f64 = 0.5;
 /// So many moves that start from one vertex count as a conflict.

@@ -10,6 +10,16 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 /// It has the number of the first of its exchanges.
 pub type Area = u32;
 
+pub trait Borders: Sync {
+    fn area(&self, vertex: Vertex) -> Area;
+}
+
+impl Borders for Watershed {
+    fn area(&self, vertex: Vertex) -> Area {
+        self.area(vertex)
+    }
+}
+
 pub struct Watershed {
     /// The number of each vertex's exchange.
     homes: Vec<u32>,

@@ -5,7 +5,7 @@ use crate::map::{MUST, Map, NONE, Vertex};
 use crate::subproblem::{ROOT, Site, Subproblem};
 use crate::subtours::{Pool, distinct, holds};
 use crate::tuning::{IDLE_STREETS_PER_HOP, OVERLAP_HOPS, WINDOW_VERTICES};
-use crate::watershed::{Area, Watershed};
+use crate::watershed::{Area, Borders};
 use rustc_hash::{FxHashMap, FxHashSet};
 use search::Cost;
 
@@ -16,7 +16,7 @@ pub struct Scene<'a> {
     pub forest: &'a Forest,
     /// With these, a window lies in one area, pays the prices and takes the outside for its root.
     /// Without, it is a part of the true problem.
-    pub relaxed: Option<(Area, &'a Watershed, &'a Pool)>,
+    pub relaxed: Option<(Area, &'a dyn Borders, &'a Pool)>,
 }
 
 /// What a subproblem's vertices are on the map. Each list leaves out the root.
@@ -39,6 +39,16 @@ impl Window {
         })
     }
 
+    /// Their parents in the subproblem, for a whole area and the incumbent of today.
+    pub fn restart(&self, forest: &Forest) -> Vec<Vertex> {
+        let number = |((&vertex, &old), &start): ((&Vertex, &Vertex), &Vertex)| match forest.parent(vertex) {
+            parent if parent == old => start,
+            NONE => NONE,
+            parent => self.vertices.binary_search(&parent).map_or(ROOT, |place| place as Vertex + 1),
+        };
+        self.vertices.iter().zip(&self.old).zip(&self.start).map(number).collect()
+    }
+
     /// From the plan that it was cut from, to the one with these parents.
     pub fn changes(&self, parents: &[Vertex]) -> Vec<Change> {
         let changes =
@@ -49,7 +59,7 @@ impl Window {
 
 impl Scene<'_> {
     fn has(&self, vertex: Vertex) -> bool {
-        self.relaxed.is_none_or(|(area, watershed, _)| watershed.area(vertex) == area)
+        self.relaxed.is_none_or(|(area, borders, _)| borders.area(vertex) == area)
     }
 
     fn neighbours(&self, vertex: Vertex) -> impl Iterator<Item = Vertex> {

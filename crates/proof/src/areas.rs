@@ -36,9 +36,14 @@ impl AreaReceipt {
     }
 }
 
+/// The hashes of the areas' files that the checker has made, each by a hash of all that it was made from.
+/// So a division that has changed in a few places costs little more than those.
+#[derive(Default)]
+pub struct FileHashes(FxHashMap<[u8; 32], [u8; 32]>);
+
 pub struct Areas<'a> {
+    whole: &'a Instance,
     sites: &'a Sites,
-    offset: Cost,
     area_of: &'a [u32],
     /// Of each area, in order, but for the exchanges.
     members: Vec<Vec<Vertex>>,
@@ -98,8 +103,7 @@ impl<'a> Areas<'a> {
                 }
             }
         }
-        let offset = file.offset();
-        Ok(Self { sites, offset, area_of, members, edges, numbers, is_group, charges, bonuses, granted })
+        Ok(Self { whole: file, sites, area_of, members, edges, numbers, is_group, charges, bonuses, granted })
     }
 
     pub fn count(&self) -> usize {
@@ -159,18 +163,43 @@ impl<'a> Areas<'a> {
     /// A bound on the file's trees, from one on the plans of each area.
     pub(crate) fn add_up(&self, bounds: impl Iterator<Item = Cost>) -> Cost {
         let sum = bounds.map(u128::from).sum::<u128>().saturating_sub(self.granted);
-        (sum + u128::from(self.offset)).min(MAX_COST.into()) as Cost
+        (sum + u128::from(self.whole.offset())).min(MAX_COST.into()) as Cost
     }
 
     /// The same from receipts. An area that has none counts for nothing. On a thread of a pool, it uses that pool.
-    pub fn lower_bound(&self, receipts: &[AreaReceipt]) -> Cost {
+    pub fn lower_bound(&self, receipts: &[AreaReceipt], made: &mut FileHashes) -> Cost {
         let sound = receipts.iter().filter(|receipt| receipt.check == receipt.checksum());
         let known = FxHashMap::from_iter(sound.map(|receipt| (receipt.file, receipt.bound)));
-        let bound = |area| known.get(blake3::hash(self.file(area).as_bytes()).as_bytes()).map_or(0, |&it| it);
-        let bounds: Vec<_> = match rayon::current_thread_index() {
-            Some(_) => (0..self.count()).into_par_iter().map(bound).collect(),
-            None => (0..self.count()).map(bound).collect(),
+        let hashes = |(area, mut origin): (usize, blake3::Hasher)| {
+            let members = Vec::from_iter(self.members[area].iter().flat_map(|vertex| vertex.to_le_bytes()));
+            let origin: [u8; 32] = origin.update(&members).finalize().into();
+            let file = || blake3::hash(self.file(area).as_bytes()).into();
+            (origin, made.0.get(&origin).copied().unwrap_or_else(file))
         };
-        self.add_up(bounds.into_iter())
+        let hashes: Vec<_> = match rayon::current_thread_index() {
+            Some(_) => self.origins().into_par_iter().enumerate().with_max_len(1).map(hashes).collect(),
+            None => self.origins().into_iter().enumerate().map(hashes).collect(),
+        };
+        made.0 = hashes.iter().copied().collect();
+        self.add_up(hashes.iter().map(|(_, file)| known.get(file).map_or(0, |&it| it)))
+    }
+
+    /// For each area, all but its members that its file depends on: the whole file, and its roots, charges and bonuses.
+    fn origins(&self) -> Vec<blake3::Hasher> {
+        let mut facts = vec![Vec::new(); self.count()];
+        let mut note = |at: Vertex, fact: [u64; 3]| facts[self.area_of[at as usize] as usize].push(fact);
+        self.sites.roots.iter().for_each(|&root| note(root, [0, root.into(), 0]));
+        for (&edge, &charge) in &self.charges {
+            self.sites.edges[edge as usize].0.into_iter().for_each(|end| note(end, [1, edge.into(), charge]));
+        }
+        self.bonuses.iter().for_each(|(&vertex, &bonus)| note(vertex, [2, vertex.into(), bonus]));
+        let origin = |mut facts: Vec<[u64; 3]>| {
+            facts.sort_unstable();
+            let mut origin = blake3::Hasher::new();
+            origin.update(&self.whole.hash()).update(&(facts.len() as u64).to_le_bytes());
+            facts.as_flattened().iter().for_each(|word| _ = origin.update(&word.to_le_bytes()));
+            origin
+        };
+        facts.into_iter().map(origin).collect()
     }
 }

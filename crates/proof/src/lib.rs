@@ -41,7 +41,7 @@ mod trenches;
 mod units;
 
 pub use answer::{Answer, Rounded};
-pub use areas::{AreaReceipt, Areas};
+pub use areas::{AreaReceipt, Areas, FileHashes};
 pub use argument::components::check_window;
 pub use argument::measure;
 pub use check::{Certificate, Proved, check};

@@ -70,20 +70,22 @@ impl Context for Witness {
     }
 }
 
-/// Each planner lives for one round of areas and its rehearsals.
+/// Each planner lives until its first bookmark, and its attempts die with it.
 #[test]
 fn planners_that_die_in_turn_reach_it_and_show_no_bound_above_it() {
-    let mut deaths = 0;
+    let (mut deaths, mut midway) = (0, 0);
     for seed in seeds(20) {
         let file = town(seed);
         let Some(whole) = optimum(parse(&file, Assurance::Verify), 1) else { continue };
-        let (instance, witness) = (divided(&file, Assurance::Verify), &mut Witness::default());
+        let instance = Divisible::in_miniature(parse(&file, Assurance::Verify), seed as usize % 2 * 20);
+        let witness = &mut Witness::default();
         let mut planner = instance.presolver(0);
         let plan = loop {
             match planner.run(1, witness).unwrap() {
                 Slice::Bookmark(place) | Slice::Draft(place) => {
                     (planner, deaths) = (instance.presolver(deaths), deaths + 1);
                     planner.follow(&place).unwrap();
+                    midway += usize::from(!witness.bounds.is_empty());
                 }
                 Slice::Done(Presolved::Plan(plan)) => break plan,
                 Slice::Done(Presolved::Infeasible) => panic!("seed {seed} has a plan"),
@@ -94,21 +96,20 @@ fn planners_that_die_in_turn_reach_it_and_show_no_bound_above_it() {
         assert!(witness.bounds.iter().all(|&bound| bound <= whole), "seed {seed}");
         assert_eq!(witness.bounds.last(), Some(&whole), "seed {seed}");
     }
-    assert!(deaths > 30);
+    assert!(deaths > 30 && midway > 10, "{deaths} deaths, and {midway} with a bound");
 }
 
 /// Otherwise it could not find the outputs that the fleet has kept.
 #[test]
 fn a_successor_posts_the_first_round_under_the_same_names() {
-    let posted = |planner: &mut dyn Presolver| {
-        let context = &mut Cheapest::default();
+    let step = |planner: &mut dyn Presolver, context: &mut Cheapest| {
         context.board.attend();
-        planner.run(1, context).unwrap();
+        let slice = planner.run(1, context).unwrap();
         let tasks = context.board.take_notices().into_iter().flat_map(|notice| match notice {
             Notice::Posted(tasks) => tasks,
             _ => Vec::new(),
         });
-        BTreeSet::from_iter(tasks.map(|task| task.name()))
+        (slice, BTreeSet::from_iter(tasks.map(|task| task.name())))
     };
     let mut tasks = 0;
     for seed in seeds(20) {
@@ -116,11 +117,11 @@ fn a_successor_posts_the_first_round_under_the_same_names() {
         let instance = Divisible::in_miniature(whole.clone(), whole.sites().groups.len() / 4);
         let (mut first, mut second, context) =
             (instance.presolver(0), instance.presolver(1), &mut Cheapest::default());
-        let mut slices = std::iter::repeat_with(|| first.run(1, context).unwrap());
-        let Some(Slice::Bookmark(place)) = slices.find(|it| !matches!(it, Slice::Paused)) else { continue };
+        let last =
+            std::iter::repeat_with(|| step(&mut *first, context)).find(|it| !matches!(it.0, Slice::Paused));
+        let Some((Slice::Bookmark(place), names)) = last else { continue };
         second.follow(&place).unwrap();
-        let names = posted(&mut *first);
-        assert_eq!(names, posted(&mut *second), "seed {seed}");
+        assert_eq!(names, step(&mut *second, &mut Cheapest::default()).1, "seed {seed}");
         tasks += names.len();
     }
     assert!(tasks > 50);

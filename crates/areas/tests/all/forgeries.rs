@@ -2,21 +2,25 @@
 
 use crate::maps::{certificate, optimum, parse, seeds, town};
 use proof::format::{Division, Record, Subtour};
-use proof::{AreaReceipt, Areas, frame};
+use proof::{AreaReceipt, Areas, FileHashes, frame};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use steiner::Assurance;
 
 /// The checker's bound, with each of its own areas solved to the end. An area with no plan counts for nothing.
-fn bound(file: &proof::Instance, division: &Division) -> u64 {
+/// It must be the same with the hashes that were `made` for another division.
+fn bound(file: &proof::Instance, division: &Division, made: &mut FileHashes) -> u64 {
     let areas = Areas::new(file, division).unwrap();
     let receipt = |area| {
         let file = areas.file(area);
         let read = proof::Instance::parse(file.as_bytes()).unwrap();
         AreaReceipt::issue(file.as_bytes(), &read, optimum(parse(&file, Assurance::Plain), 1).unwrap())
     };
-    areas.lower_bound(&Vec::from_iter((0..areas.count()).map(receipt)))
+    let receipts = Vec::from_iter((0..areas.count()).map(receipt));
+    let bound = areas.lower_bound(&receipts, made);
+    assert_eq!(bound, areas.lower_bound(&receipts, &mut FileHashes::default()));
+    bound
 }
 
 fn records(certificate: &[u8]) -> Vec<Record> {
@@ -46,7 +50,8 @@ fn no_change_to_a_proofs_areas_or_prices_lifts_the_bound_over_the_optimum() {
         let (file, whole) =
             (proof::Instance::parse(text.as_bytes()).unwrap(), parse(&text, Assurance::Plain));
         let (graph, best) = (whole.graph(), optimum(whole.clone(), 1).unwrap());
-        assert_eq!(bound(&file, &proved), best);
+        let made = &mut FileHashes::default();
+        assert_eq!(bound(&file, &proved, made), best);
         for _ in 0..6 {
             let mut division = proved.clone();
             let mut inside = vec![random.random_range(0..graph.vertex_count() as u32)];
@@ -62,7 +67,7 @@ fn no_change_to_a_proofs_areas_or_prices_lifts_the_bound_over_the_optimum() {
                 1 => division.subtours[0].price += price,
                 _ => division.subtours.push(Subtour { inside, sink, price }),
             }
-            assert!(bound(&file, &division) <= best);
+            assert!(bound(&file, &division, made) <= best);
             tried += 1;
         }
     }
