@@ -20,6 +20,7 @@ from pathlib import Path
 
 import alone
 import attacks
+import countries
 import instances
 import on_fleets
 import plans
@@ -118,7 +119,7 @@ class Check:
         try:
             for story in in_turn:
                 tell(story)
-            with ThreadPoolExecutor(len(together)) as pool:
+            with ThreadPoolExecutor(len(together) or 1) as pool:
                 pool.map(tell, together)
         finally:
             bench.close()
@@ -148,6 +149,7 @@ class Check:
         fleets = on_fleets.STORIES + plans.STORIES + rules.STORIES
         for name, *stories in [("command-line", alone.STORIES, fleets), ("attacks", [], attacks.STORIES)]:
             yield Task(name, COMMAND_LINE_PEERS, True, partial(self.tell_stories, name, *stories))
+        yield Task("countries", 6, True, partial(self.tell_stories, "countries", countries.STORIES, []), True)
         yield Task("sim", 0, True, partial(self.simulate, self.seeds.randrange(1 << 31)))
 
     def fits(self, task):
@@ -192,7 +194,7 @@ class Check:
 def main():
     parser = argparse.ArgumentParser(prog="scripts/check-promises", description=__doc__)
     add = parser.add_argument
-    add("only", nargs="*", help="scenarios by name, `command-line`, `attacks` or `sim` (default: all)")
+    add("only", nargs="*", help="scenarios by name, `command-line`, `attacks`, `countries` or `sim` (default: all)")
     add("--skip", action="append", default=[], metavar="NAME", help="leave one of them out")
     add("--binary", type=Path, required=True)
     add("--out", type=Path, help="an empty folder for the records (default: a new temporary one)")

@@ -23,8 +23,11 @@ PROVED = ("optimal", "infeasible")
 class Request:
     """A file, and two costs that its optimum lies between."""
 
+    gap, share_of_reads_with_edges = 0, 0.2
+
     def __init__(self, name, text, least=0, most=math.inf):
         self.name, self.text, self.least, self.most, self.job = name, text, least, most, None
+        self.content, self.taken_by = text.encode(), None
         self.edges, self.prizes, listed = set(), {}, {"T": set(), "RootP": set(), "G": set()}
         for key, *words in filter(None, map(str.split, text.splitlines())):
             if key == "E":
@@ -34,6 +37,11 @@ class Request:
             elif key in listed:
                 listed[key].add(int(words[0]))
         self.required, self.roots, self.groups = listed.values()
+
+    def has_ended(self, answer):
+        if answer["status"] == "time_limit" and self.gap:
+            return answer["cost"] - answer["lower_bound"] <= self.gap * answer["cost"]
+        return answer["status"] in PROVED
 
     def price(self, edges):
         """Infinite if they are no plan."""
@@ -121,7 +129,8 @@ class Clients:
             edges = answer.pop("edges")
             price = None if edges is None else request.price(edges)
             self.record.append(Told(request, peer.api, asked, returned, answer, price))
-            if answer["status"] in PROVED:
+            request.taken_by = request.taken_by or peer
+            if request.has_ended(answer):
                 self.proved.setdefault(request.name, returned)
         return answer
 
@@ -130,8 +139,8 @@ class Clients:
         ticket = None
         while not request.job and time.monotonic() < deadline:
             if ticket := ticket or self.call("POST", "tickets"):
-                path = f"jobs?name={request.name}&ticket={ticket['ticket']}"
-                request.job = (self.call("POST", path, request, request.text.encode()) or {}).get("job")
+                path = f"jobs?name={request.name}&ticket={ticket['ticket']}" + f"&gap={request.gap}" * bool(request.gap)
+                request.job = (self.call("POST", path, request, request.content) or {}).get("job")
 
     def read(self, request, with_edges):
         if request.job:
@@ -144,7 +153,8 @@ class Clients:
         while not done.wait(0.05):
             among = (random.random() < 0.8 and self.open_requests()) or self.requests
             if among:
-                self.read(random.choice(among), random.random() < 0.2)
+                request = random.choice(among)
+                self.read(request, random.random() < request.share_of_reads_with_edges)
 
     def keep_submitting(self, invent, calm, deadline):
         for number in itertools.count():
@@ -163,14 +173,14 @@ class Clients:
             before = [earlier for earlier in record if earlier.returned < told.asked]
             holds = {
                 "is one job": answer["job"] == request.job,
-                "does not stop unasked": is_proved or answer["status"] in ("queued", "running"),
+                "does not stop unasked": request.has_ended(answer) or answer["status"] in ("queued", "running"),
                 "costs what it says": told.price in (None, cost) and cost >= request.least,
                 "has a true bound": bound <= most,
                 "is the optimum": not is_proved or (cost <= most and (bound == cost or cost == math.inf)),
                 "never gets worse": all(cost <= cost_of(earlier) for earlier in before),
                 "keeps its bound": answer["status"] == "infeasible"
                 or all(bound >= (earlier.answer["lower_bound"] or 0) for earlier in before),
-                "stays ended": is_proved or not any(earlier.answer["status"] in PROVED for earlier in before),
+                "stays ended": request.has_ended(answer) or not any(request.has_ended(old.answer) for old in before),
             }
             faults += [(what, told.peer, answer) for what, held in holds.items() if not held]
         self.bench.expect(not faults, f"each answer of {request.name}", (len(faults), faults[:2], request.text[:400]))
@@ -223,4 +233,29 @@ def prizes_groups_and_exchanges_through_kills(bench, _):
     kill(peers)
 
 
-STORIES = [prizes_groups_and_exchanges_through_kills]
+def a_retry_finds_its_job_and_no_other_request_does(bench, _):
+    peers = bench.fleet("retries", "a,b,c", 1)
+    clients, text = Clients(bench, peers[:1]), small_request("retried").text
+
+    def insist(*arguments, **options):
+        deadline = time.monotonic() + 60
+        while not (answer := clients.call(*arguments, **options)) and time.monotonic() < deadline:
+            pass
+        return answer
+
+    ticket = insist("POST", "tickets")["ticket"]
+    submit = lambda query="", file=text: insist("POST", f"jobs?ticket={ticket}{query}", body=file.encode())["job"]
+    job = submit()
+    bench.ask(peers, "result", job, "--wait")
+    kill(peers[:1], wipe=True)
+    peers[0].start(peers)
+    bench.expect(submit() == job, "a retry at an empty peer")
+    bench.expect(bench.ask(peers, "forget", job).code == 0, "the job is forgotten")
+    bench.expect(submit() == job, "a retry of a forgotten job")
+    queries = ["&gap=0.01", "&assurance=plain", "&name=south", "&priority=1"]
+    jobs = {job, submit(file=text + "\n"), *map(submit, queries)}
+    bench.expect(len(jobs) == 6, "another request with that ticket is another job", jobs)
+    kill(peers)
+
+
+STORIES = [prizes_groups_and_exchanges_through_kills, a_retry_finds_its_job_and_no_other_request_does]

@@ -16,14 +16,17 @@ from harness import kill
 
 
 class Ruled(plans.Request):
-    """It has roots, and any parallel edges differ in cost."""
+    """It has roots. Where sites are protected, any parallel edges differ in cost."""
 
     def __init__(self, name, text):
         super().__init__(name, text)
         rows = list(filter(None, map(str.split, text.splitlines())))
         listed = [(*sorted(map(int, row[1:3])), Decimal(row[3])) for row in rows if row[0] == "E"]
-        self.lengths = dict(zip(listed, [int(row[1]) for row in rows if row[0] == "L"], strict=False))
+        lengths = zip(listed, [int(row[1]) for row in rows if row[0] == "L"], strict=False)
+        # Of parallel edges that cost the same, an answer means the shortest.
+        self.lengths = dict(sorted(lengths, key=lambda own: -own[1]))
         self.limit = next((int(row[1]) for row in rows if row[0] == "Limit"), math.inf)
+        self.own_limits = {int(row[1]): int(row[2]) for row in rows if row[0] == "A"}
         self.protected = {int(row[1]) for row in rows if row[0] == "P"}
 
     def routes(self, edges):
@@ -45,7 +48,8 @@ class Ruled(plans.Request):
         if (cost := super().price(plan)) == math.inf or max(Counter(plan).values(), default=0) > 1:
             return math.inf
         routes = self.routes(plan)
-        if any(routes.get(site, 0) > self.limit for site in self.required | self.prizes.keys()):
+        sites = self.required | self.prizes.keys()
+        if any(routes.get(site, 0) > self.own_limits.get(site, self.limit) for site in sites):
             return math.inf
         served = self.protected & routes.keys()
         for cut in plan if served else []:
