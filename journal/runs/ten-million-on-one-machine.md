@@ -23,3 +23,7 @@ A seed that needs a fifth pass would miss the aim.
 
 An earlier run of 8c377481, on a slower machine and another seed, took 130 s to import and 87 to its first plan. It was stopped in its second pass, at 1.27%.
 On that machine a million premises with no rule had 0.15% at 27 s and 0.024% at 76, which showed [that its areas were too large](../towns-as-areas.md).
+
+## The second run
+
+**The questions,** which again need 32 cores and a whole machine's memory: what do cells gain at full size, does the planner fit a machine of 32 GB, what does a `kill -9` cost, and do regions use 32 cores?

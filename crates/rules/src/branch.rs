@@ -5,9 +5,10 @@ use crate::forest::Forest;
 use crate::heuristic::{crossover, improved, repaired};
 use crate::lp::Lp;
 use crate::model::Model;
-use crate::network::LinkId;
+use crate::network::{LinkId, NONE};
 use crate::tuning::{
-    FRACTIONAL, NODE_HEURISTIC_SHARE, NODE_MOVES, NODE_ROUNDS, NODE_STEPS, SNAPSHOT_LINKS, WORK_PER_MOVE,
+    FRACTIONAL, NODE_HEURISTIC_SHARE, NODE_MOVES, NODE_ROUNDS, NODE_STEPS, SNAPSHOT_LINKS, VERTEX_STAKE,
+    WORK_PER_MOVE,
 };
 use search::{
     Code, Context, Cost, Decision, Expansion, Failure, Fragment, Place, Problem, Receipt, Solution, Trie,
@@ -224,8 +225,15 @@ impl Node {
         let options = network.vertices().map(|vertex| self.lp.options(network, vertex));
         let links = options.filter(|options| options.clone().nth(1).is_some()).flatten();
         let urgency = |&link: &LinkId| {
-            let (doubt, cost) = (self.doubt(link).max(0.0), network.link(link).cost as f64);
-            (doubt >= FRACTIONAL, (doubt * doubt * (cost + 1.0)).to_bits(), network.link(link).cost)
+            let (doubt, own) = (self.doubt(link).max(0.0), network.link(link));
+            // To bar a street's vertex bars both its directions, so it counts for more than the link that it is entered by.
+            let paid = |way: LinkId| network.link(way).cost as f64 * self.lp.values[way as usize];
+            let entry = || {
+                network.ways_in(own.head).map(paid).sum::<f64>()
+                    / (1.0 - self.lp.values[link as usize]).max(FRACTIONAL)
+            };
+            let stake = own.cost as f64 + if own.tail == NONE { VERTEX_STAKE * entry() } else { 0.0 };
+            (doubt >= FRACTIONAL, (doubt * doubt * (stake + 1.0)).to_bits(), own.cost)
         };
         links.max_by_key(urgency)
     }

@@ -76,6 +76,11 @@ pub const MOST_STEPS: u32 = 400;
 /// By these factors the duals' steps are shortened at the end, each for so many steps.
 pub const SETTLING: [u32; 3] = [5, 15, 45];
 pub const SETTLING_STEPS: u32 = 60;
+/// Before its values are rounded, each of so many runs moves the costs by this share more, with the steps of this age.
+pub const SHARPENING_RUNS: u32 = 8;
+pub const SHARPENING_PULL: f64 = 0.05;
+pub const SHARPENING_AGE: u32 = 8;
+pub const SHARPENING_STEPS: u32 = 40;
 /// Fewer columns than this are not worth another thread's waking.
 pub const LEAST_SHARD: usize = 1 << 13;
 
@@ -165,6 +170,8 @@ pub const NODE_ROUNDS: [u64; 3] = [3, 12, 40];
 pub const NODE_STEPS: u32 = 200;
 /// A value that is nearer than this to 0 or 1 is whole.
 pub const FRACTIONAL: f64 = 0.05;
+/// In the choice of a split, a vertex counts for so many of its links.
+pub const VERTEX_STAKE: f64 = 4.0;
 pub const NODE_HEURISTIC_SHARE: f64 = 0.15;
 pub const NODE_MOVES: u64 = 300;
 /// A cursor keeps its ancestors' LPs while they have no more links than this together.

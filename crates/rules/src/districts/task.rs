@@ -69,15 +69,20 @@ fn improve(Order { excerpt, choices, effort }: Order, stop: &Stop) -> Result<Opt
     let (lp, gap) = bound(&excerpt, &open, &plan_of(&open, &chosen)?, effort, stop)?;
     let (statement, of_lp) = (notary.attest(lp.save().into_rows(&open)).map_err(rejected)?, began.elapsed());
     let (links, mut changes) = ([&network, &open.network].map(|own| own.links.len()), vec![0; chosen.len()]);
-    // The plan guides itself, but in the open cells.
-    let mut guide = vec![0.0; network.links.len()];
-    chosen.iter().for_each(|&link| guide[link as usize] = 1.0);
-    open.links.iter().zip(&lp.values).for_each(|(&link, &value)| guide[link as usize] = value);
-    drop((lp, open, notary));
+    drop(notary);
     if gap > effort.gap && !stop.is_set() {
         let own = network.closed(|vertex| choices[vertex as usize].1);
-        let guide = Vec::from_iter(own.links.iter().map(|&link| guide[link as usize]));
-        let starts = vec![repaired(&own.network, &guide, stop); rayon::current_num_threads().div_ceil(4)];
+        // The plan guides itself, but in the open cells.
+        let guide_of = |values: &[f64]| {
+            let value = |&link: &LinkId| match open.numbers[link as usize] {
+                NONE => f64::from(chosen[network.link(link).head as usize] == link),
+                open => values[open as usize],
+            };
+            Vec::from_iter(own.links.iter().map(value))
+        };
+        let (guide, sharp) =
+            (guide_of(&lp.values), guide_of(&lp.sharpened(&open.network, effort.seed, stop)));
+        let starts = vec![repaired(&own.network, &sharp, stop); rayon::current_num_threads().div_ceil(4)];
         let (plan, _) = improved(
             &own.network,
             (plan_of(&own, &chosen)?, &starts),

@@ -1,6 +1,7 @@
 //! The cut LP: a column and a feed for each link, and cuts that come and go. Any duals give a bound, however far from the best.
 
 mod audit;
+mod ending;
 mod layout;
 mod packing;
 mod saved;
@@ -16,8 +17,7 @@ use crate::network::{LinkId, Network};
 use crate::row::feed;
 use crate::separate::{Hits, Streets, separate};
 use crate::tuning::{
-    BALANCE, FEW_NEW_ROWS, FIRST_STEPS, IDLE_ROUNDS, MOST_STEPS, NEARLY_TIGHT, SETTLING, SETTLING_STEPS,
-    SHORT_ROW, TOLERANCES,
+    BALANCE, FEW_NEW_ROWS, FIRST_STEPS, IDLE_ROUNDS, MOST_STEPS, NEARLY_TIGHT, SHORT_ROW, TOLERANCES,
 };
 use audit::{SharedCut, Witness};
 use layout::{Layout, Lists, MOST_WIDTH};
@@ -49,6 +49,8 @@ struct Constants {
 #[derive(Clone)]
 pub struct Lp {
     constants: Arc<Constants>,
+    /// On the costs, in the search for whole values.
+    biases: Vec<f64>,
     feeds: Vec<f64>,
     cuts: Vec<PricedCut>,
     pub values: Vec<f64>,
@@ -82,6 +84,7 @@ impl Lp {
         let mut lp = Self {
             is_barred: vec![false; costs.len()],
             constants: Constants { costs, streets: Streets::new(network), mean_cost }.into(),
+            biases: Vec::new(),
             feeds: saved.feeds,
             cuts: saved.cuts.into_iter().map(priced).collect(),
             values: saved.values.into_iter().map(f64::from).collect(),
@@ -152,16 +155,6 @@ impl Lp {
         let added = self.renew_cuts(network, search::mix(seed) ^ u64::from(self.age), stop);
         self.step(network, (FIRST_STEPS + 4 * self.age).min(MOST_STEPS), cutoff, stop);
         added
-    }
-
-    /// Brings the duals to rest on the rows that it has, by ever shorter steps. The values come nearer to keeping those.
-    pub fn settle(&mut self, network: &Network, cutoff: f64, stop: &Stop) {
-        let age = self.age;
-        for factor in SETTLING {
-            self.age = age.max(1) * factor;
-            self.step(network, SETTLING_STEPS, cutoff, stop);
-        }
-        self.age = age;
     }
 
     /// Drops the cuts that have long been idle, and adds broken ones. Returns how many.
@@ -258,6 +251,7 @@ impl Lp {
 
     fn price(&mut self, network: &Network) {
         let mut reduced = self.constants.costs.clone();
+        reduced.iter_mut().zip(&self.biases).for_each(|(cost, bias)| *cost += bias);
         self.bound = network.forgone as f64;
         self.cost =
             self.bound + reduced.iter().zip(&self.values).map(|(cost, value)| cost * value).sum::<f64>();

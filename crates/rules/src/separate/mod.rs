@@ -11,7 +11,7 @@ pub use streets::Streets;
 use crate::crew::Stop;
 use crate::network::Network;
 use crate::row::Cut;
-use crate::tuning::{FRESH_SHARE, OVERLAP, SHORT_ROW};
+use crate::tuning::{FRESH_SHARE, OVERLAP, SHORT_ROW, VIOLATION};
 use rayon::prelude::*;
 
 /// If the values are whole, keep the feeds and are no plan, there is at least one. Also returns the work done.
@@ -29,7 +29,19 @@ pub fn separate(
     );
     let mut rows = select(network, values, apart);
     rows.extend(select(network, values, late));
+    rows.extend(round_the_roots(network, values));
     (rows, network.links.len() as u64 + flows + searches)
+}
+
+/// Some link leaves a root. Flows find that last, and where exchanges cost something to open it counts most.
+fn round_the_roots(network: &Network, values: &[f64]) -> Option<Cut> {
+    let mut links: Box<_> = (0..network.roots).flat_map(|root| network.ways_out(root)).copied().collect();
+    links.sort_unstable();
+    let (lack, absence) =
+        (1.0 - VIOLATION - links.iter().map(|&link| values[link as usize]).sum::<f64>(), |site| {
+            values[network.absence(site) as usize]
+        });
+    Some(Cut { site: network.sites().take_while(|_| lack > 0.0).find(|&site| absence(site) < lack)?, links })
 }
 
 /// Neighbouring sites give nearly the same long cut, and each costs its length in every step. The deepest come first.

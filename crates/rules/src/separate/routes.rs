@@ -171,6 +171,10 @@ impl Search<'_> {
             match value(lane.link) {
                 used if used > SUPPORT => (0, !((used * (1.0 + f64::from(noise) * luck)) as f32).to_bits()),
                 used if used > SUPPORT * SUPPORT => (1, !(used as f32).to_bits()),
+                // What it costs to open an exchange.
+                _ if link.length == 0 && network.is_root(link.tail) && link.cost > 0 => {
+                    (4, (luck as f32).to_bits())
+                }
                 _ => (
                     3 - u8::from(turns),
                     ((view.stride(lane.link).length as f64 * (0.125 + luck)) as f32).to_bits(),
