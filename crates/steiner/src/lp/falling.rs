@@ -20,11 +20,13 @@ pub(super) struct Falling {
     /// How many blocks each bundle has.
     lengths: Vec<u32>,
     members: Vec<Members>,
-    /// Both relative to the anchor. The second is the last step's point before it was reflected.
+    /// All relative to the anchor, as in a [`Side`](super::side::Side).
     current: Vec<Block>,
+    origin: Vec<Block>,
     projected: Vec<Block>,
     thin: f64,
     /// These only keep their memory.
+    step: Vec<Block>,
     sums: Vec<Sums>,
     pools: Vec<Pool>,
 }
@@ -117,7 +119,9 @@ impl Falling {
             lengths,
             members: vec![Members::default(); blocks],
             current: vec![[0.0; LANES]; blocks],
+            origin: vec![[0.0; LANES]; blocks],
             projected: vec![[0.0; LANES]; blocks],
+            step: vec![[0.0; LANES]; blocks],
             ..Self::default()
         }
     }
@@ -139,14 +143,14 @@ impl Falling {
 
     /// Steps against the slope, and replaces the `products` by the reflected point.
     #[inline(always)]
-    pub fn advance(&mut self, products: &mut [f32], keep: f32) {
+    pub fn advance(&mut self, products: &mut [f32], keep: f32, is_last: bool) {
         let (products, mut start) = (products.as_chunks_mut::<LANES>().0, 0);
         for &length in &self.lengths {
             let blocks = start..start + length as usize;
             start = blocks.end;
             let (members, sums) = (&mut self.members[blocks.clone()], &mut self.sums[..blocks.len()]);
             let (current, products) = (&self.current[blocks.clone()], &products[blocks.clone()]);
-            let projected = &mut self.projected[blocks];
+            let projected = &mut self.step[blocks];
             add_up(members, current, products, sums);
             let faults = move_pools(members, sums, self.thin, projected);
             if faults.iter().fold(0, |any, fault| any | fault.to_bits()) != 0 {
@@ -155,10 +159,26 @@ impl Falling {
                 }
             }
         }
-        let points = self.current.as_flattened_mut().iter_mut().zip(self.projected.as_flattened());
-        for ((current, projected), shown) in points.zip(products.as_flattened_mut()) {
-            *shown = 2.0 * projected - *current;
-            *current = keep * *shown;
+        if is_last {
+            self.projected.clone_from(&self.step);
+        }
+        let (current, count) = (self.current.as_flattened_mut(), LANES * self.members.len());
+        let (current, shown) = (&mut current[..count], &mut products.as_flattened_mut()[..count]);
+        let (step, origin) = (&self.step.as_flattened()[..count], &self.origin.as_flattened()[..count]);
+        for line in 0..count {
+            shown[line] = 2.0 * step[line] - current[line];
+            current[line] = origin[line] + keep * (shown[line] - origin[line]);
+        }
+    }
+
+    /// As [`Side::restart`](super::side::Side::restart), for a power of two.
+    pub fn restart(&mut self, factor: f32) {
+        self.origin.clone_from(&self.current);
+        for Members { anchor, pull, weight, .. } in &mut self.members {
+            for lane in 0..LANES {
+                pull[lane] -= f64::from(weight[lane].abs()) * (1.0 - 1.0 / f64::from(factor)) * anchor[lane];
+                weight[lane] /= factor;
+            }
         }
     }
 
@@ -302,7 +322,7 @@ mod tests {
                         .for_each(|place| products[line(chain, place)] = draw(step) as f32 / 4.0);
                 }
                 let (slopes, current) = (products.clone(), falling.current.concat());
-                falling.advance(&mut products, 0.5);
+                falling.advance(&mut products, 0.5, true);
                 for (chain, members) in chains.iter().enumerate() {
                     let pulled = Vec::from_iter(members.iter().enumerate().map(|(place, member)| {
                         let [slope, moved] =

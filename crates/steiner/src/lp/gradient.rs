@@ -14,17 +14,17 @@ use super::focus::Focus;
 use super::places::{PLACES, Places};
 use super::region::{Column, Lender, Region};
 use super::row::Row;
-use super::shard::{Board, Shard};
+use super::shard::{Board, Phases, Shard};
 use super::variables::Variables;
 use crate::effort::Effort;
 use crate::effort::lockstep;
 use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, FOCUS_FEWEST_ITERATIONS, HEAVIEST_ROW_WEIGHT,
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
-    LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, MOST_DUAL_SHARE,
-    PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES, SHARDS_PER_THREAD,
+    LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, LP_SUPPLE_SHARE,
+    LP_SUPPLENESS, MOST_DUAL_SHARE, PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE,
+    SHARD_SIZES, SHARDS_PER_THREAD,
 };
-use std::ops::Range;
 use std::sync::OnceLock;
 
 /// How the steps are shared between the primal and the dual side, and among threads.
@@ -43,7 +43,8 @@ pub(super) struct Run {
     board: Board,
     owners: Vec<u16>,
     costs: Vec<f64>,
-    left: Range<usize>,
+    done: usize,
+    phases: Phases,
     threads: usize,
 }
 
@@ -64,22 +65,20 @@ struct Lot {
 }
 
 impl Run {
-    /// In iterations, before it has begun.
+    /// In iterations, all stiff, before it has begun.
     pub fn set_length(&mut self, length: usize) {
-        self.left = 0..length;
+        self.phases = Phases { stiff: length, all: length };
     }
 
     /// Goes on for about `quota`, and says whether it is over. An interruption ends it.
     pub fn go_on(&mut self, quota: u64, effort: &mut Effort) -> bool {
-        let Self { shards, board, left, .. } = self;
+        let Self { shards, board, done, phases, .. } = self;
         let work: u64 = shards.iter().map(Shard::work).sum();
-        let count = (left.len() as u64).min((quota / work.max(1)).max(1));
-        lockstep(shards, count as usize, effort, |shard, since| {
-            shard.iterate(left.start + since, since + 1 == left.len(), board)
-        });
+        let count = ((phases.all - *done) as u64).min((quota / work.max(1)).max(1));
+        lockstep(shards, count as usize, effort, |shard, since| shard.iterate(*done + since, *phases, board));
         effort.spend(count * work);
-        left.start += count as usize;
-        left.start == left.end || effort.interrupted()
+        *done += count as usize;
+        *done == phases.all || effort.interrupted()
     }
 }
 
@@ -149,33 +148,37 @@ impl Steps {
         let fewest = if focus.is_some() { FOCUS_FEWEST_ITERATIONS } else { LP_FEWEST_ITERATIONS };
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
             .clamp(fewest, LP_MOST_ITERATIONS) as usize;
+        let phases = Phases { stiff: count, all: count + (LP_SUPPLE_SHARE * count as f64) as usize };
         effort.spend(first_work);
 
-        Some(Run { shards, board, owners, costs, left: 0..count, threads: effort.threads() })
+        Some(Run { shards, board, owners, costs, done: 0, phases, threads: effort.threads() })
     }
 
     /// Moves `values` and the rows' duals to where the run has come.
     pub(super) fn end(
         &mut self,
-        Run { shards, owners, costs, threads, left, .. }: Run,
+        Run { shards, owners, costs, threads, phases, .. }: Run,
         (digraph, chains): (&Digraph, Option<&Chains>),
         rows: &mut [Row],
         values: &mut [f64],
     ) {
         let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(threads);
+        // Distances count in the norm of the stiff steps.
+        let factor = if phases.all > phases.stiff { LP_SUPPLENESS.into() } else { 1.0 };
         let read = |(index, shard): (u16, Shard), _: &mut Effort| {
             let (mut primal_squares, mut dual_squares, mut is_off) = (0.0, 0.0, false);
             let arcs = shard.arcs().filter(|&(_, arc)| owners[arc] == index).filter_map(|(line, arc)| {
                 let (change, square) = shard.change(line);
-                primal_squares += square;
+                primal_squares += square * factor;
                 let value = (values[arc] + change).clamp(0.0, digraph.highest_value());
                 (value != values[arc]).then_some((arc, value))
             });
             let duals = shard.rows.iter().enumerate().filter_map(|(line, &row)| {
                 let (change, square) = shard.dual.change(line);
+                let square = square / factor;
                 dual_squares += square;
                 // A change, over its step, is the sum of the row's slacks.
-                is_off |= square > LP_NOISE_SLACK * left.start as f64 * change.abs();
+                is_off |= square > LP_NOISE_SLACK * phases.stiff as f64 * change.abs();
                 (change != 0.0).then(|| (row as usize, (rows[row as usize].dual + change).max(0.0)))
             });
             (Vec::from_iter(arcs), Vec::from_iter(duals), primal_squares, dual_squares, is_off)

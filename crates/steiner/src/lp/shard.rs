@@ -6,12 +6,13 @@
 use super::differences::Differences;
 use super::digraph::Arc;
 use super::falling::{Falling, Member};
-use super::matrix::{LANES, Matrix, SignedVector};
+use super::matrix::{LANES, Matrix, SignedVector, by_length};
 use super::region::{Numbers, Region};
 use super::side::Side;
 use super::variables::Variables;
 use crate::bound::lanes::once;
 use crate::effort::Effort;
+use crate::tuning::LP_SUPPLENESS;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 const NOWHERE: u32 = u32::MAX;
@@ -35,6 +36,14 @@ pub(super) struct Shard {
     first_post: usize,
     /// A line, and another's post about it.
     read: Vec<(u32, u32)>,
+}
+
+/// A run's iterations. The first are stiff, and move both sides. The supple rest takes the noise out of the
+/// duals, and its values are thrown away (journal/supple-steps.md).
+#[derive(Clone, Copy)]
+pub(super) struct Phases {
+    pub stiff: usize,
+    pub all: usize,
 }
 
 /// The bits of the shared arcs' products. One half is written while the other is read.
@@ -155,8 +164,15 @@ impl Shard {
             + self.falling.len() / 2) as u64
     }
 
-    pub fn iterate(&mut self, iteration: usize, is_last: bool, board: &Board) {
-        let keep = (iteration + 1) as f32 / (iteration + 2) as f32;
+    pub fn iterate(&mut self, iteration: usize, Phases { stiff, all }: Phases, board: &Board) {
+        if iteration == stiff {
+            self.primal.restart(LP_SUPPLENESS);
+            self.dual.restart(1.0 / LP_SUPPLENESS);
+            self.falling.restart(LP_SUPPLENESS);
+        }
+        let since = iteration.checked_sub(stiff).unwrap_or(iteration);
+        let keep = (since + 1) as f32 / (since + 2) as f32;
+        let [has_values, has_duals] = [stiff, all].map(|count| iteration + 1 == count);
         let (old, new) = (&board.0[iteration % 2], &board.0[1 - iteration % 2]);
         let products = self.arc_moves.values();
         for &(line, post) in &self.read {
@@ -166,13 +182,13 @@ impl Shard {
             #[inline(always)]
             || {
                 let (free, along_chains) = self.arc_moves.values().split_at_mut(self.primal.len());
-                self.primal.advance::<true>(free, keep, is_last);
-                self.falling.advance(along_chains, keep);
+                self.primal.advance::<true>(free, keep, has_values);
+                self.falling.advance(along_chains, keep, has_values);
                 self.arc_moves.negate();
                 let rows = self.row_moves.values();
                 self.by_row.multiply(&self.arc_moves, rows);
                 self.links.iter().for_each(|&(line, base)| rows[line as usize] += rows[base as usize]);
-                self.dual.advance::<false>(rows, keep, is_last);
+                self.dual.advance::<false>(rows, keep, has_duals);
                 self.links.iter().rev().for_each(|&(line, base)| rows[base as usize] += rows[line as usize]);
                 self.row_moves.negate();
             },
@@ -237,19 +253,4 @@ fn bundle(chains: &[&[Arc]], numbers: &mut Numbers, arcs: &mut Vec<u32>) -> u32 
         arcs.extend((0..LANES).map(|lane| arc(lane).map_or(NOWHERE, |arc| numbers.of(arc))));
     }
     length as u32
-}
-
-/// A counting sort. Returns the lengths too.
-fn by_length(items: &[u32], length: impl Fn(u32) -> u32) -> (Vec<u32>, Vec<u32>) {
-    let lengths: Vec<u32> = items.iter().map(|&item| length(item)).collect();
-    let mut starts = vec![0; lengths.iter().max().map_or(0, |&most| most as usize + 2)];
-    lengths.iter().for_each(|&length| starts[length as usize + 1] += 1);
-    (1..starts.len()).for_each(|length| starts[length] += starts[length - 1]);
-    let (mut sorted_lengths, mut sorted) = (vec![0; items.len()], vec![0; items.len()]);
-    for (&item, length) in items.iter().zip(lengths) {
-        let start = &mut starts[length as usize];
-        (sorted_lengths[*start], sorted[*start]) = (length, item);
-        *start += 1;
-    }
-    (sorted_lengths, sorted)
 }

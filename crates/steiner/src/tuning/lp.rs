@@ -78,6 +78,9 @@ pub(crate) const ERRAND_PATIENCE: u64 = 6;
 pub(crate) const LP_FEWEST_ITERATIONS: f64 = 60.0;
 pub(crate) const LP_MOST_ITERATIONS: f64 = 2000.0;
 pub(crate) const LP_ITERATION_BALANCE: f64 = 0.4;
+/// So many more follow for each of them, in which the duals' steps are so many times shorter. That is a power of two.
+pub(crate) const LP_SUPPLE_SHARE: f64 = 0.25;
+pub(crate) const LP_SUPPLENESS: f32 = 32.0;
 /// Runs on the rows in doubt begin once the creep is below this, in an LP of so many rows.
 pub(crate) const FOCUS_CREEP: f64 = 1e-3;
 pub(crate) const FOCUS_FEWEST_ROWS: usize = if cfg!(test) { 3000 } else { 50_000 };
@@ -121,6 +124,8 @@ pub(crate) const SHARDS_PER_THREAD: usize = 3;
 pub(crate) const CHAINS_LEAST_STRETCH: usize = if cfg!(debug_assertions) { 20 } else { 20_000 };
 /// What it costs, in entries, to write a row as a difference from another.
 pub(crate) const ROW_LINK_COST: usize = 3;
+/// And to add up the end of a line apart from its block.
+pub(crate) const MATRIX_LONG_LINE_COST: u32 = 3;
 /// How often the graph is halved to put its vertices in an order that keeps a shard's rows together.
 pub(crate) const PLACE_HALVINGS: u32 = 6;
 /// A map is halved as about so many patches, if each would have this many vertices.
@@ -158,6 +163,9 @@ pub(crate) const TOUR_LINKS_PER_RELABEL: usize = 8;
 pub(crate) const PLAIN_JUNCTION_MOST_WAYS: usize = 6;
 /// A search goes on until this share of the missing flow is in reach. The second is for long chains.
 pub(crate) const TOUR_SOUGHT_SHARES: [f64; 2] = [0.75, 0.4];
+/// It first keeps to the links with room for this share of that flow, and then to those so many times narrower.
+pub(crate) const TOUR_WIDE_SHARE: f64 = 0.3;
+pub(crate) const TOUR_NARROWING: i32 = 4;
 /// Among long chains, a junction becomes a source if it falls short of a whole tree by only so many times the creep.
 pub(crate) const SOURCE_CREEPS: f64 = 10.0;
 /// Each time that wide cuts have enclosed the map so often, one more site in turn may search only so many junctions.

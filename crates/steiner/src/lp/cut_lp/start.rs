@@ -122,6 +122,7 @@ impl CutLp {
             inequalities: Inequalities::default(),
             feeds,
             last_gap: f64::INFINITY,
+            noted: None,
             creep,
             random,
         }
