@@ -20,7 +20,7 @@ use crate::effort::Effort;
 use crate::effort::lockstep;
 use crate::tuning::{
     ARC_DISCOUNT, DUAL_SHARE_BIAS, FIRST_DUAL_SHARE, FOCUS_FEWEST_ITERATIONS, HEAVIEST_ROW_WEIGHT,
-    HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHT, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
+    HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHTS, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, LP_SUPPLE_SHARE,
     LP_SUPPLENESS, MOST_DUAL_SHARE, PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE,
     SHARD_SIZES, SHARDS_PER_THREAD,
@@ -148,7 +148,8 @@ impl Steps {
         let fewest = if focus.is_some() { FOCUS_FEWEST_ITERATIONS } else { LP_FEWEST_ITERATIONS };
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
             .clamp(fewest, LP_MOST_ITERATIONS) as usize;
-        let phases = Phases { stiff: count, all: count + (LP_SUPPLE_SHARE * count as f64) as usize };
+        let supple = if graph.1.is_some() { (LP_SUPPLE_SHARE * count as f64) as usize } else { 0 };
+        let phases = Phases { stiff: count - supple, all: count };
         effort.spend(first_work);
 
         Some(Run { shards, board, owners, costs, done: 0, phases, threads: effort.threads() })
@@ -305,7 +306,8 @@ impl Steps {
         };
         // An arc that costs nothing stays at 1.
         let plays = |arc: usize| alive[arc] && cost(arc) > 0.0 && !hopeless(arc);
-        let arc_weight = |arc: usize| (values[arc] + IDLE_ARC_WEIGHT) / (1.0 + IDLE_ARC_WEIGHT);
+        let idle = IDLE_ARC_WEIGHTS[usize::from(chains.is_some())];
+        let arc_weight = |arc: usize| (values[arc] + idle) / (1.0 + idle);
         let build = |lot: &Lot, (index, region, arcs): (u16, Region, Vec<Arc>)| {
             let is_stray = |&arc: &usize| columns[arc].load == 0.0 && values[arc] > 0.0 && plays(arc);
             let strays = (0..if index == 0 && asleep.is_empty() { values.len() } else { 0 }).filter(is_stray);
@@ -322,7 +324,7 @@ impl Steps {
                 discount: ARC_DISCOUNT * size(arc),
             });
             let term = |(&arc, plays): (&Arc, bool)| {
-                (values[arc as usize], f64::from(u8::from(plays)) * (values[arc as usize] + IDLE_ARC_WEIGHT))
+                (values[arc as usize], f64::from(u8::from(plays)) * (values[arc as usize] + idle))
             };
             let terms = Vec::from_iter(arcs.iter().zip(plays).map(term));
             let add = |(sum, load): (f64, f64), &arc: &u32| {
@@ -332,8 +334,8 @@ impl Steps {
                 let row = &region.rows[*place as usize];
                 let (plus, minus) = region.sides(row);
                 let (plus, minus) = (plus.iter().fold((0.0, 0.0), add), minus.iter().fold((0.0, 0.0), add));
-                let load = (plus.1 + minus.1) / (1.0 + IDLE_ARC_WEIGHT);
-                let step = self.dual_share * self.row_weight(digraph, row.dual) / load.max(IDLE_ARC_WEIGHT);
+                let load = (plus.1 + minus.1) / (1.0 + idle);
+                let step = self.dual_share * self.row_weight(digraph, row.dual) / load.max(idle);
                 shard.dual.set(line, plus.0 - minus.0 - f64::from(row.least), step, row.dual);
                 *place = lot.rows[*place as usize];
             }

@@ -78,8 +78,8 @@ pub(crate) const ERRAND_PATIENCE: u64 = 6;
 pub(crate) const LP_FEWEST_ITERATIONS: f64 = 60.0;
 pub(crate) const LP_MOST_ITERATIONS: f64 = 2000.0;
 pub(crate) const LP_ITERATION_BALANCE: f64 = 0.4;
-/// So many more follow for each of them, in which the duals' steps are so many times shorter. That is a power of two.
-pub(crate) const LP_SUPPLE_SHARE: f64 = 0.25;
+/// Among sites, in this share of them the duals' steps are so many times shorter, a power of two. Plain graphs gain nothing.
+pub(crate) const LP_SUPPLE_SHARE: f64 = 0.2;
 pub(crate) const LP_SUPPLENESS: f32 = 32.0;
 /// Runs on the rows in doubt begin once the creep is below this, in an LP of so many rows.
 pub(crate) const FOCUS_CREEP: f64 = 1e-3;
@@ -96,8 +96,8 @@ pub(crate) const FOCUS_RUNS: u32 = 6;
 pub(crate) const FOCUS_FEWEST_ITERATIONS: f64 = 300.0;
 /// The first bit of an arc is cheaper by this share of its cost.
 pub(crate) const ARC_DISCOUNT: f64 = 0.1;
-/// The weight of an arc that is not in use, against one that is.
-pub(crate) const IDLE_ARC_WEIGHT: f64 = 0.015;
+/// The weight of an arc that is not in use, against one that is. The second is among sites.
+pub(crate) const IDLE_ARC_WEIGHTS: [f64; 2] = [0.015, 0.05];
 /// A row's weight grows with its dual, up to this many typical duals.
 pub(crate) const HEAVIEST_ROW_WEIGHT: f64 = 4.0;
 /// An arc that is not in use sits out a run if its reduced cost is this many times its cost.

@@ -87,16 +87,20 @@ pub(crate) const SUPPORT_SHARE: f64 = 0.3;
 /// Along streets, a larger dispute is left to the samples.
 pub(crate) const SUPPORT_MOST_STREET_EDGES: usize = 3000;
 /// Among long chains the tree is first patched once the cuts fall short by less than the first, and then by the second.
-pub(crate) const PATCH_SHORTFALLS: [f64; 2] = [0.02, 0.002];
+pub(crate) const PATCH_SHORTFALLS: [f64; 2] = [0.02, 0.0005];
 /// The least difference from the tree that puts a street in a window, before the cuts are in and after.
-pub(crate) const PATCH_TOLERANCES: [f64; 2] = [0.1, 0.03];
+pub(crate) const PATCH_TOLERANCES: [f64; 2] = [0.3, 0.1];
+/// Every other pass that follows a miss takes this share of it.
+pub(crate) const PATCH_FINER_TOLERANCE: f64 = 0.3;
 /// All streets that differ by this much are one more window, wherever they lie.
 pub(crate) const PATCH_FAR_TOLERANCE: f64 = 0.7;
 /// A window has at most so many such streets. Smaller ones are solved exactly, but cannot move a whole comb of cables.
 pub(crate) const PATCH_MOST_STREETS: usize = 600;
 /// For each edge of its graph. That pays for a root and a few dives.
 pub(crate) const PATCH_WORK_PER_EDGE: u64 = 10_000;
-/// All windows as one graph may still gain in a city. In a region that took a third of the time, and gained nothing.
+/// In an endgame, one in so many passes that miss is followed by a search of all windows as one graph.
+pub(crate) const PATCH_MISSES_PER_SUPPORT: u32 = 4;
+/// That may still gain in a city. In a region that took a third of the time, and gained nothing.
 pub(crate) const SUPPORT_MOST_WORK_AFTER_PATCHES: u64 = 500_000_000;
 /// A dive begins once the cuts fall short by less than this.
 pub(crate) const DIVE_SHORTFALL: f64 = 0.1;

@@ -17,7 +17,10 @@ use crate::graph::Graph;
 use crate::lp::{CutLp, Rivals};
 use crate::nested::NewSolver;
 use crate::share::Background;
-use crate::tuning::{ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, ROUNDING_LONGEST_WAIT, ROUNDING_WAIT_SHARE};
+use crate::tuning::{
+    ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, PATCH_MISSES_PER_SUPPORT, ROUNDING_LONGEST_WAIT,
+    ROUNDING_WAIT_SHARE,
+};
 use crate::{Settings, tasks};
 use dive::Dive;
 use errand::{Errand, Sent};
@@ -155,6 +158,9 @@ impl Rounding {
         }
         if rivals.all.has_long_chains() {
             self.patches.heuristic.run(input, held, effort);
+            if self.patches.heuristic.misses % PATCH_MISSES_PER_SUPPORT != PATCH_MISSES_PER_SUPPORT - 1 {
+                return;
+            }
         }
         if (cutoff.saturating_sub(held.cutoff()) as f64) < ENDGAME_PATCHED_SHARE * gap {
             self.support.heuristic.at_once().run(input, held, effort);

@@ -11,8 +11,8 @@ use crate::heuristic::Tree;
 use crate::lp::{CutLp, Extent, Window};
 use crate::share::{self, lock};
 use crate::tuning::{
-    PATCH_FAR_TOLERANCE, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES, PATCH_WORK_PER_EDGE,
-    REACH_REGION_SIZE, WORK_PER_VISIT,
+    PATCH_FAR_TOLERANCE, PATCH_FINER_TOLERANCE, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES,
+    PATCH_WORK_PER_EDGE, REACH_REGION_SIZE, WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -25,7 +25,7 @@ pub(super) struct Patches {
     /// The LP's work until the next pass.
     pause: u64,
     /// The passes in a row that gained nothing.
-    misses: u32,
+    pub misses: u32,
     passes: u64,
 }
 
@@ -69,8 +69,9 @@ impl Heuristic for Patches {
                 self.passes,
             )
         };
+        let share = if self.misses % 2 == 1 { PATCH_FINER_TOLERANCE } else { 1.0 };
         let (first, near) =
-            (best.cost, windows(&best, PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]));
+            (best.cost, windows(&best, share * PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]));
         let best = self.patch(input, best, near, effort);
         // The tree may cross a river at one end of the town, and the LP at the other.
         let far = windows(&best, PATCH_FAR_TOLERANCE).into_iter().reduce(Window::join);

@@ -11,7 +11,10 @@ use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
 use crate::lp::place::{Set, for_each_chain};
 use crate::lp::row::Row;
-use crate::tuning::{CASES_MOST_UNRIPE_ROWS, CASES_TOLERANCE, ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE};
+use crate::tuning::{
+    CASES_MOST_UNRIPE_ROWS, CASES_MOST_UNRIPE_ROWS_OF_A_REACH, CASES_TOLERANCE, ENDGAME_IDLE_LEAVES,
+    PLACE_TOLERANCE,
+};
 use rustc_hash::FxHashMap;
 
 /// A better tree lies soonest in a cheap leaf with few fractional values. Once all those have had their turn, the
@@ -40,7 +43,9 @@ impl Small<'_> {
     }
 
     fn may_split(&self, goal: Goal) -> bool {
-        goal.budget > 0 && (self.place.is_ripe || self.place.rows.len() <= CASES_MOST_UNRIPE_ROWS)
+        let has_reach = self.whole.relaxation.has_long_chains();
+        let most = if has_reach { CASES_MOST_UNRIPE_ROWS_OF_A_REACH } else { CASES_MOST_UNRIPE_ROWS };
+        goal.budget > 0 && (self.place.is_ripe || self.place.rows.len() <= most)
     }
 
     /// Says whether the visit goes on.
