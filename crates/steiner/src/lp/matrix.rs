@@ -49,9 +49,9 @@ impl Matrix {
     /// An empty matrix with room for lines of these lengths. It is quickest if they are sorted.
     pub fn new(lengths: &[u32], width: usize) -> Self {
         let (mut starts, mut ends, mut end) = (vec![0], Vec::with_capacity(lengths.len()), 0);
-        let (mut rests, mut long_lines) = (vec![0; lengths.len()], vec![]);
+        let (mut rests, mut long_lines, are_sorted) = (vec![0; lengths.len()], vec![], lengths.is_sorted());
         for block in lengths.chunks(LANES) {
-            let depth = depth(block);
+            let depth = if are_sorted { block[block.len() - 1] } else { depth(block) };
             for (lane, &length) in (0..).zip(block) {
                 if length > depth {
                     rests[ends.len()] = length - depth;
