@@ -49,9 +49,10 @@ impl Matrix {
     /// An empty matrix with room for lines of these lengths. It is quickest if they are sorted.
     pub fn new(lengths: &[u32], width: usize) -> Self {
         let (mut starts, mut ends, mut end) = (vec![0], Vec::with_capacity(lengths.len()), 0);
-        let (mut rests, mut long_lines, are_sorted) = (vec![0; lengths.len()], vec![], lengths.is_sorted());
+        let (mut rests, mut long_lines) = (vec![0; lengths.len()], vec![]);
+        let are_sorted = lengths.iter().filter(|&&length| length > 0).is_sorted();
         for block in lengths.chunks(LANES) {
-            let depth = if are_sorted { block[block.len() - 1] } else { depth(block) };
+            let depth = depth(block, are_sorted);
             for (lane, &length) in (0..).zip(block) {
                 if length > depth {
                     rests[ends.len()] = length - depth;
@@ -114,13 +115,13 @@ impl Matrix {
 }
 
 /// How many entries of each of these lines their block should have room for.
-fn depth(lengths: &[u32]) -> u32 {
+fn depth(lengths: &[u32], are_sorted: bool) -> u32 {
     let longest = lengths.iter().copied().max().unwrap_or(0);
     let cost = |depth: u32| {
         let rests = lengths.iter().filter(|&&it| it > depth).map(|it| it - depth + MATRIX_LONG_LINE_COST);
         LANES as u32 * depth + rests.sum::<u32>()
     };
-    match lengths.iter().all(|&length| length == longest) {
+    match are_sorted || lengths.iter().all(|&length| length == longest) {
         true => longest,
         false => lengths.iter().copied().min_by_key(|&depth| cost(depth)).unwrap_or(0),
     }
@@ -139,4 +140,25 @@ pub fn by_length(items: &[u32], length: impl Fn(u32) -> u32) -> (Vec<u32>, Vec<u
         *start += 1;
     }
     (sorted_lengths, sorted)
+}
+
+#[test]
+fn a_product_is_the_same_however_unlike_the_lines_of_a_block_are() {
+    use rand::{Rng, SeedableRng};
+    let random = &mut rand_pcg::Pcg64Mcg::seed_from_u64(0);
+    let lengths = Vec::from_iter((0..43).map(|_| random.random_range(0..4u32).pow(3)));
+    let (mut matrix, mut expected) = (Matrix::new(&lengths, 20), vec![0.0; 48]);
+    for (line, &length) in (0..).zip(&lengths) {
+        for _ in 0..length {
+            let (index, negative) = (random.random_range(0..20), random.random());
+            matrix.push(line, index, negative);
+            expected[line as usize] += if negative { -1.0 } else { 1.0 } * index as f32;
+        }
+    }
+    let (mut vector, mut product) = (matrix.operand(), vec![7.0; 48]);
+    (0..20).for_each(|index| vector.values()[index] = index as f32);
+    vector.negate();
+    matrix.multiply(&vector, &mut product);
+    assert!(!matrix.long_lines.is_empty());
+    assert_eq!(product, expected);
 }
