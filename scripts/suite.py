@@ -17,7 +17,7 @@ from pathlib import Path
 # Always the whole workspace, since a part of it would have other features and be compiled again.
 CARGO_TEST = ["cargo", "test", "--workspace", "--locked", "--profile=suite"]
 # These crates' tests have no deadlines. Those that take longest come first.
-COMPUTING = ["sim", "steiner", "maps", "rules", "areas", "proof", "protocol"]
+COMPUTING = ["sim", "steiner", "maps", "rules", "exchanges", "areas", "proof", "protocol"]
 IDLE = ["nice", "-n19"]
 CORES = len(os.sched_getaffinity(0))
 # What tests said that this machine cannot play. It is repeated at the end, where it is seen.

@@ -49,6 +49,32 @@ def test_a_study_has_the_equipment_and_the_business_case(instance, tmp_path):
         study.write(study.plan, equipment=sheet, bill=sheet)
 
 
+LIMITED = "id,lat,lon,source,capacity,premises\nx,48,9,1,{},\ny,48,9.02,1,3,\na,48,9.002,,,4\nb,48,9.004,,,3\n"
+
+
+def limited(folder, capacity):
+    files = {**FILES, "sites": ("sites.csv", LIMITED.format(capacity).encode())}
+    for name, content in files.values():
+        (folder / name).write_bytes(content)
+    return gridwise.import_map(folder / "c.stp", **{flag: folder / name for flag, (name, _) in files.items()})
+
+
+def test_a_capacity_is_kept_in_python_and_on_a_fleet(tmp_path, lab):
+    study = gridwise.Study(file := limited(tmp_path, 5))
+    assert {row["site"]: row["exchange"] for row in study.layers(study.plan)["sites"] if row["premises"]} == {"a": "x", "b": "y"}
+    job = json.loads(lab.request("/v1/jobs", file.read_bytes()))["job"]
+    answer = json.loads(lab.request(f"/v1/jobs/{job}?wait=60"))
+    assert (answer["status"], answer["cost"]) == ("optimal", pytest.approx(float(study.plan.cost)))
+    with pytest.raises(ValueError, match="2 too few"):
+        limited(tmp_path, 2)
+
+
+def test_the_page_keeps_a_capacity(page):
+    upload(page, **FILES, sites=("c.csv", LIMITED.format(5).encode()))
+    expect(page.locator("#bill tr", has_text="exchange y")).to_be_visible()
+    expect(page.locator("#map-notes")).to_contain_text("no more premises than their capacity")
+
+
 def test_a_client_of_the_api_gets_them_too(instance, lab):
     job = json.loads(lab.request("/v1/jobs", instance.read_bytes()))["job"]
     assert json.loads(lab.request(f"/v1/jobs/{job}?wait=60"))["status"] == "optimal"

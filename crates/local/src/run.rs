@@ -100,7 +100,7 @@ impl Run {
     }
 
     /// Keeps the time for a moment. Returns whether the run is over.
-    fn wait(&self) -> bool {
+    pub fn wait(&self) -> bool {
         let (host, mut state) = (&self.host, self.host.lock());
         let until = host.started.elapsed() + WATCH_EVERY;
         while !state.is_over() && host.started.elapsed() < until {

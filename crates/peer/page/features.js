@@ -99,6 +99,7 @@ export function figures(properties) {
     row("Share of the cost", facts.cost_share, amount),
     row("Of that, to connect", facts.connection_cost, amount),
     row("Cost to open", facts.opening_cost, amount),
+    row("Capacity", facts.capacity),
     row("Cabinet", facts.cabinet),
     row("Revenue", facts.revenue, amount),
     row("Route", facts.route_metres, metres),

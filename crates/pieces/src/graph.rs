@@ -8,6 +8,7 @@ use crate::manifest::{MOST_COST, Manifest, Piece};
 const GROUP: u64 = 4;
 const PROTECTED: u64 = 8;
 const HAS_ALLOWANCE: u64 = 16;
+const HAS_GATE: u64 = 32;
 
 const COLUMNS_OF_EDGES: usize = 6;
 
@@ -37,6 +38,8 @@ pub struct Site {
     pub is_protected: bool,
     /// Its own limit.
     pub allowance: Option<u32>,
+    /// Of a candidate exchange: itself if it is that gate, and otherwise it is a yard of it. Neither has a limit of its own.
+    pub gate: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -93,9 +96,10 @@ impl Graph {
                 (site.is_group, GROUP),
                 (site.is_protected, PROTECTED),
                 (site.allowance.is_some(), HAS_ALLOWANCE),
+                (site.gate.is_some(), HAS_GATE),
             ];
             roles.push(bits.into_iter().filter(|bit| bit.0).fold(demand, |role, bit| role | bit.1));
-            site.allowance.into_iter().for_each(|own| allowances.push(own.into()));
+            site.allowance.or(site.gate).into_iter().for_each(|own| allowances.push(own.into()));
         }
         let numbers = Column::runs(self.edges.iter().map(|edge| edge.number));
         let vertices = Column::runs(self.sites.iter().map(|site| site.vertex));
@@ -135,7 +139,7 @@ impl Graph {
         let mut allowances = columns.at_most(count)?.into_iter();
         ensure(vertices.len() == count && columns.unread.is_empty())?;
         let site = |(vertex, role): (u32, u64)| {
-            ensure(role < 2 * HAS_ALLOWANCE)?;
+            ensure(role < HAS_GATE + HAS_ALLOWANCE)?;
             let demand = match role % GROUP {
                 0 => None,
                 1 => Some(Demand::Required),
@@ -144,9 +148,11 @@ impl Graph {
                 }
                 _ => Some(Demand::Root),
             };
-            let allowance = (role & HAS_ALLOWANCE > 0).then(|| short(allowances.next().unwrap_or(u64::MAX)));
+            let number =
+                (role >= HAS_ALLOWANCE).then(|| short(allowances.next().unwrap_or(u64::MAX))).transpose()?;
+            let [allowance, gate] = [HAS_ALLOWANCE, HAS_GATE].map(|bit| number.filter(|_| role & bit > 0));
             let (is_group, is_protected) = (role & GROUP > 0, role & PROTECTED > 0);
-            Ok(Site { vertex, demand, is_group, is_protected, allowance: allowance.transpose()? })
+            Ok(Site { vertex, demand, is_group, is_protected, allowance, gate })
         };
         vertices.into_iter().zip(roles).map(site).collect()
     }

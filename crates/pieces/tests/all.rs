@@ -19,6 +19,7 @@ fn contents(dice: &mut Pcg64) -> Vec<Contents> {
             demand: demands[dice.random_range(0..4)],
             is_group: dice.random(),
             is_protected: dice.random(),
+            gate: None,
             allowance: dice.random::<bool>().then(|| dice.random()),
         });
         let coordinates = [-0.0, 0.0, -179.9999999, 52.1234567, 1e300, 214.7483648, dice.random()];

@@ -6,7 +6,8 @@
 
 use crate::Checked;
 use crate::format::{
-    Argument, Dual, Inequality, Leaf, Method, Move, Record, Region, RingRecord, RingRow, RouteRecord, Step,
+    Argument, Dual, ExchangeRecord, Inequality, Leaf, Method, Move, Record, Region, RingRecord, RingRow,
+    RouteRecord, Step,
 };
 use crate::rejection::rejection;
 
@@ -45,6 +46,11 @@ pub fn for_passes(record: &Record) -> u64 {
         // A row visits the edges of the vertices that it names.
         Record::Rings(RingRecord::Node { prices, .. }) => {
             BYTES_PER_PASS + BYTES_PER_COVER_PASS * prices.iter().map(|own| ring_rows(&own.0)).sum::<u64>()
+        }
+        Record::Exchanges(ExchangeRecord::Plan(_)) => BYTES_PER_PASS,
+        // Each choice may add a layer.
+        Record::Exchanges(ExchangeRecord::Node(node, _)) => {
+            BYTES_PER_PASS * (1 + node.code.len() + node.covers.len()) as u64
         }
         Record::Reductions { steps, .. } => steps.iter().map(for_step).sum(),
         Record::Fragment { moves, .. } => for_moves(moves),

@@ -1,14 +1,17 @@
 //! Checks a whole certificate. One thread follows the reductions, and the others take lemmas and fragments.
 //! Memory holds the graph, the refuted frontier and a record or two for each thread.
 
-use crate::format::{Claim, Division, Ends, Literal, Move, PieceId, Record, RingRecord, RouteRecord, Step};
+use crate::format::{
+    Claim, Division, Ends, ExchangeRecord, Literal, Move, PieceId, Record, RingRecord, RouteRecord, Step,
+};
 use crate::network::Network;
 use crate::reduce::{Piece, Sequel};
 use crate::rejection::{ensure, rejection};
 use crate::search::{Coverage, Problem};
 use crate::trenches::Trenches;
 use crate::{
-    Areas, Checked, Cost, Instance, Outline, Rejection, allowance, frame, rings, routes, start_search,
+    Areas, Checked, Cost, Instance, Outline, Rejection, allowance, exchanges, frame, rings, routes,
+    start_search,
 };
 use std::collections::BTreeMap;
 use std::io::Read;
@@ -22,7 +25,7 @@ pub enum Proved {
     Infeasible,
 }
 
-type Job = Box<dyn FnOnce() -> Checked + Send>;
+type Job<'a> = Box<dyn FnOnce() -> Checked + Send + 'a>;
 
 /// A piece that is searched.
 struct SearchedPiece {
@@ -73,6 +76,10 @@ impl<'a> Certificate<'a> {
             }
             if let Some(map) = instance.rings().filter(|map| map.is_feasible()) {
                 let optimum = optimum_with_rings(map, &mut records, threads)?;
+                return Ok(Proved::Optimum(optimum + instance.offset()));
+            }
+            if instance.terms().is_some() && instance.is_feasible() {
+                let optimum = optimum_with_terms(instance, &mut records, threads)?;
                 return Ok(Proved::Optimum(optimum + instance.offset()));
             }
             ensure!(!instance.is_feasible(), "the claim: the terminals can be joined");
@@ -151,13 +158,31 @@ fn bound_by_areas(
 
 fn optimum_of_area(file: &str, packed: &[u8]) -> Checked<Cost> {
     let Record::Area(proof) = frame::decode(packed)? else { return Err(rejection!("it is out of order")) };
-    let mut proof = &proof[..];
+    optimum_of_text(file, &proof)?.ok_or_else(|| rejection!("it has no plan"))
+}
+
+/// Of the plans of a file that the checker has written, if it has any.
+fn optimum_of_text(file: &str, mut proof: &[u8]) -> Checked<Option<Cost>> {
     let certificate = Certificate::open(&mut proof)?;
-    let area = certificate.choose(Instance::parse(file.as_bytes())?);
-    match certificate.check(&area, 1)? {
-        Proved::Optimum(cost) => Ok(cost.saturating_sub(area.offset())),
-        Proved::Infeasible => Err(rejection!("it has no plan")),
-    }
+    let own = certificate.choose(Instance::parse(file.as_bytes())?);
+    Ok(match certificate.check(&own, 1)? {
+        Proved::Optimum(cost) => Some(cost.saturating_sub(own.offset())),
+        Proved::Infeasible => None,
+    })
+}
+
+fn optimum_with_terms(instance: &Instance, records: &mut Records, threads: usize) -> Checked<Cost> {
+    let Some(Record::Exchanges(ExchangeRecord::Plan(edges))) = records.next_decoded()? else {
+        return Err(rejection!("the claim: the terminals can be joined"));
+    };
+    let cost = exchanges::cost_of(instance, &edges).map_err(|why| why.at("the claim"))?;
+    refute_all(records, threads, cost, |record| {
+        let Record::Exchanges(ExchangeRecord::Node(node, proof)) = record else {
+            return Err(rejection!("it is out of order"));
+        };
+        let relaxation = exchanges::Relaxation::new(instance, &node)?;
+        Ok(vec![(node.code, relaxation.add_up(optimum_of_text(&relaxation.text, &proof)?))])
+    })
 }
 
 fn optimum_with_rings(map: &Trenches, records: &mut Records, threads: usize) -> Checked<Cost> {
@@ -189,7 +214,7 @@ fn refute_all(
     records: &mut Records,
     threads: usize,
     target: Cost,
-    bounds: impl Fn(Record) -> Checked<Vec<Bounded>> + Send + Sync + 'static,
+    bounds: impl Fn(Record) -> Checked<Vec<Bounded>> + Send + Sync,
 ) -> Checked<Cost> {
     let refuted = Arc::new(Mutex::new(Coverage::default()));
     let shared = refuted.clone();
@@ -247,7 +272,7 @@ fn follow(
     claim: &Claim,
     mut next: Option<Record>,
     records: &mut Records,
-    submit: &dyn Fn(Job) -> Checked,
+    submit: &dyn Fn(Job<'static>) -> Checked,
 ) -> Checked<(Outline, Parts)> {
     let mut pieces = BTreeMap::from([(0, Piece::whole(instance))]);
     let first_other = loop {
@@ -290,7 +315,7 @@ fn reduce(
     id: PieceId,
     step: Step,
     place: &dyn Fn() -> String,
-    submit: &dyn Fn(Job) -> Checked,
+    submit: &dyn Fn(Job<'static>) -> Checked,
 ) -> Checked {
     let piece = pieces.get_mut(&id).ok_or_else(|| rejection!("{}: there is no such piece", place()))?;
     match piece.apply(step).map_err(|why| why.at(place()))? {
@@ -330,13 +355,16 @@ fn refuted_by(part: &SearchedPiece, moves: &[Move]) -> Checked<Vec<Vec<Literal>>
 }
 
 /// Runs `body`, and all the jobs that it submits. The first rejection stops everything.
-fn with_workers<T>(threads: usize, body: impl FnOnce(&dyn Fn(Job) -> Checked) -> Checked<T>) -> Checked<T> {
+fn with_workers<'a, T>(
+    threads: usize,
+    body: impl FnOnce(&dyn Fn(Job<'a>) -> Checked) -> Checked<T>,
+) -> Checked<T> {
     if threads <= 1 {
         return body(&|job| job());
     }
     let failure: OnceLock<Rejection> = OnceLock::new();
     let verdict = || failure.get().cloned().map_or(Ok(()), Err);
-    let (sender, receiver) = sync_channel::<Job>(1);
+    let (sender, receiver) = sync_channel::<Job<'a>>(1);
     let receiver = Mutex::new(receiver);
     let next_job = || receiver.lock().unwrap_or_else(PoisonError::into_inner).recv().ok();
     let outcome = std::thread::scope(|scope| {

@@ -5,6 +5,7 @@ use crate::network::Network;
 use crate::rejection::{ensure, rejection};
 use crate::sets::Sets;
 use crate::sites::{Plain, Sites, cost_among};
+use crate::terms::Terms;
 use crate::trenches::Trenches;
 use crate::units::Ends;
 use crate::{Checked, Cost, Fingerprint, MAX_COST, Vertex, pieces, text};
@@ -23,6 +24,8 @@ pub struct Instance {
     routes: Option<Arc<Network>>,
     /// Nor does it know of protected sites.
     rings: Option<Arc<Trenches>>,
+    /// Nor of the exchanges' terms.
+    terms: Option<Terms>,
     places: i64,
     kept: Kept,
     fingerprint: OnceLock<Fingerprint>,
@@ -42,10 +45,11 @@ impl Instance {
                 (blake3::hash(file).into(), text::read(&text)?.finish(decimals))
             }
         };
-        let Counted { sites, routes, rings, places, kept } = counted.map_err(|why| why.at("the file"))?;
+        let Counted { sites, routes, rings, terms, places, kept } =
+            counted.map_err(|why| why.at("the file"))?;
         let (routes, rings) = (routes.map(Arc::new), rings.map(Arc::new));
-        let instance = Self { hash, routes, rings, places, kept, ..Self::default() };
-        if sites.are_plain() {
+        let instance = Self { hash, routes, rings, terms, places, kept, ..Self::default() };
+        if sites.are_plain() && instance.terms.is_none() {
             let Sites { vertex_count, edges, required, .. } = sites;
             let terminals = required.into_iter().collect();
             let plain = Plain { vertex_count, edges, terminals, ..Plain::default() };
@@ -102,6 +106,14 @@ impl Instance {
 
     pub fn rings(&self) -> Option<&Arc<Trenches>> {
         self.rings.as_ref()
+    }
+
+    pub(crate) fn terms(&self) -> Option<&Terms> {
+        self.terms.as_ref()
+    }
+
+    pub(crate) fn places(&self) -> i64 {
+        self.places
     }
 
     /// The vertex that the file calls `number`.

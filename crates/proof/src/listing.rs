@@ -3,6 +3,7 @@
 use crate::network::{Edge, Limits, MANY_EDGES, Network};
 use crate::rejection::ensure;
 use crate::sites::Sites;
+use crate::terms::{Listed, Terms};
 use crate::trenches::Trenches;
 use crate::units::Ends;
 use crate::{Checked, Cost, Vertex};
@@ -55,6 +56,7 @@ pub(crate) struct Listing<N> {
     pub lengths: Vec<u32>,
     pub allowances: BTreeMap<Vertex, u32>,
     pub protected: Vec<Vertex>,
+    pub terms: Option<Listed>,
 }
 
 /// A file, counted in so many decimal places.
@@ -62,6 +64,7 @@ pub(crate) struct Counted {
     pub sites: Sites,
     pub routes: Option<Network>,
     pub rings: Option<Trenches>,
+    pub terms: Option<Terms>,
     pub places: i64,
     pub kept: Kept,
 }
@@ -71,7 +74,12 @@ impl<N: Number> Listing<N> {
         let vertex_count = self.vertex_count;
         ensure!(vertex_count <= MAX_VERTICES, "no usable count of vertices");
         ensure!(self.named().all(|vertex| (*vertex as usize) < vertex_count), "a vertex is out of range");
-        let is_sparse = vertex_count > self.named().count() + SPARE_VERTICES;
+        let in_terms = self
+            .terms
+            .iter()
+            .map(|own| own.capacities.len() + own.premises.len() + own.gates.len() + 2 * own.yards.len());
+        let in_terms: usize = in_terms.sum();
+        let is_sparse = vertex_count > self.named().count() - in_terms + SPARE_VERTICES;
         let kept = is_sparse.then(|| self.keep_named_vertices());
         let vertex_count = kept.as_ref().map_or(vertex_count, Vec::len);
 
@@ -85,13 +93,18 @@ impl<N: Number> Listing<N> {
         ensure!(protected.is_empty() || routes.is_none(), "it has both protected sites and a longest route");
         let trenches = self.edges.iter().filter(|_| !protected.is_empty());
         let trenches = trenches.map(|(ends, cost)| (*ends, cost.in_units(shift))).collect();
+        let listed = self.terms.take();
+        let is_alone = |own: &Listed| protected.is_empty() && (routes.is_none() || own.capacities.is_empty());
+        ensure!(listed.iter().all(is_alone), "its Exchanges section does not go with its other rule");
         let sites = self.into_sites(vertex_count, shift)?;
+        let terms = listed.map(|own| Terms::new(own, &sites)).transpose()?;
         let is_site = |site| sites.required.contains(site) || sites.prizes.contains_key(site);
         ensure!(protected.iter().all(is_site), "a protected vertex is no site");
         let rings =
             (!protected.is_empty()).then(|| Trenches::of_file(trenches, &sites, &protected)).transpose()?;
-        let routes = routes.map(|(edges, limits)| Network::new(edges, &sites, &limits)).transpose()?;
-        Ok(Counted { sites, routes, rings, places, kept })
+        let routes =
+            routes.map(|(edges, limits)| Network::new(edges, &sites, &limits, terms.as_ref())).transpose()?;
+        Ok(Counted { sites, routes, rings, terms, places, kept })
     }
 
     fn routes(&self, usual: u32, places: i64, kept: &Kept) -> Checked<(Vec<Edge>, Limits)> {
@@ -126,7 +139,15 @@ impl<N: Number> Listing<N> {
         let ends = self.edges.iter_mut().flat_map(|(ends, _)| ends);
         let prized = self.prizes.iter_mut().map(|(site, _)| site);
         let sites = self.terminals.iter_mut().chain(&mut self.roots).chain(prized);
-        ends.chain(sites).chain(&mut self.groups).chain(&mut self.protected)
+        let of_terms = self.terms.iter_mut().flat_map(|Listed { capacities, premises, gates, yards }| {
+            capacities
+                .iter_mut()
+                .chain(premises)
+                .map(|own| &mut own.0)
+                .chain(gates)
+                .chain(yards.as_flattened_mut())
+        });
+        ends.chain(sites).chain(&mut self.groups).chain(&mut self.protected).chain(of_terms)
     }
 
     fn keep_named_vertices(&mut self) -> Vec<Vertex> {

@@ -2,6 +2,7 @@
 
 use crate::rejection::{ensure, rejection};
 use crate::sites::Sites;
+use crate::terms::Terms;
 use crate::units::Ends;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use rayon::prelude::*;
@@ -39,6 +40,8 @@ pub(crate) struct Limits {
 pub(crate) struct Point {
     pub is_root: bool,
     pub is_group: bool,
+    /// From 1, the candidate whose grounds it lies in. Those are entered only through its gate.
+    candidate: u32,
     /// `FAR - 1` unless it is a site.
     pub limit: u64,
     /// The cost of leaving it out, if that is allowed.
@@ -59,10 +62,21 @@ pub struct Network {
 }
 
 impl Network {
-    pub(crate) fn new(edges: Vec<Edge>, sites: &Sites, limits: &Limits) -> Checked<Self> {
+    pub(crate) fn new(
+        edges: Vec<Edge>,
+        sites: &Sites,
+        limits: &Limits,
+        terms: Option<&Terms>,
+    ) -> Checked<Self> {
         ensure!(!sites.roots.is_empty(), "routes have no root to be measured from");
-        let junction =
-            Point { is_root: false, is_group: false, limit: FAR - 1, absence: Some(0), shortest: FAR };
+        let junction = Point {
+            is_root: false,
+            is_group: false,
+            candidate: 0,
+            limit: FAR - 1,
+            absence: Some(0),
+            shortest: FAR,
+        };
         let mut points = vec![junction; sites.vertex_count];
         let prized = sites.prizes.iter().map(|(&site, &prize)| (site, Some(prize)));
         for (site, absence) in prized.chain(sites.required.iter().map(|&site| (site, None))) {
@@ -70,6 +84,8 @@ impl Network {
             points[site as usize] = Point { limit, absence, ..junction };
         }
         sites.groups.iter().for_each(|&group| points[group as usize].is_group = true);
+        let grounds = terms.iter().flat_map(|own| &own.grounds);
+        grounds.for_each(|(&vertex, &number)| points[vertex as usize].candidate = number as u32 + 1);
         sites.roots.iter().for_each(|&root| points[root as usize].is_root = true);
 
         let (mut first, mut arcs) = (vec![0; points.len() + 1], vec![0; 2 * edges.len()]);
@@ -104,7 +120,7 @@ impl Network {
             [
                 point.limit,
                 point.absence.unwrap_or(u64::MAX),
-                u64::from(point.is_root) << 1 | u64::from(point.is_group),
+                u64::from(point.candidate) << 2 | u64::from(point.is_root) << 1 | u64::from(point.is_group),
             ]
         });
         of_edges.chain(of_points).fold(self.edges.len() as u64, hash)
@@ -131,7 +147,11 @@ impl Network {
     fn is_proper(&self, arc: u32, only_ways: &[Option<u32>]) -> bool {
         let (tail, head) = (self.point(self.tail(arc)), self.point(self.head(arc)));
         let is_way_back = only_ways[self.tail(arc) as usize] == Some(arc ^ 1);
-        self.tail(arc) != self.head(arc) && !head.is_root && !tail.is_group && !is_way_back
+        self.tail(arc) != self.head(arc)
+            && [0, tail.candidate].contains(&head.candidate)
+            && !head.is_root
+            && !tail.is_group
+            && !is_way_back
     }
 
     pub(crate) fn tail(&self, arc: u32) -> Vertex {
@@ -182,7 +202,8 @@ impl Network {
             for arc in self.all_into(vertex).filter(|&arc| has_edge(arc as usize / 2)) {
                 let (next, further) = (self.tail(arc), distance + self.length(arc));
                 streets += usize::from(!self.point(next).is_group);
-                if further < distances[next as usize] && further <= self.point(next).limit {
+                let may_enter = [0, self.point(vertex).candidate].contains(&self.point(next).candidate);
+                if may_enter && further < distances[next as usize] && further <= self.point(next).limit {
                     distances[next as usize] = further;
                     if !self.point(next).is_group {
                         heap.extend(ahead.replace(Reverse((further, next))));

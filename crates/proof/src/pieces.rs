@@ -145,11 +145,11 @@ impl Part {
         }
         let (mut prizes, mut allowances) = (prizes.into_iter(), allowances.into_iter());
         let site = |(vertex, role): (Vertex, u64)| {
-            ensure!(role < 32, "a role is not one that the checker knows");
+            ensure!(role < 48, "a role is not one that the checker knows");
             let missing = || rejection!("a column is too short");
             let prize = (role & 3 == 2).then(|| prizes.next().ok_or_else(missing)).transpose()?;
             let allowance =
-                (role & 16 > 0).then(|| short(allowances.next().ok_or_else(missing)?)).transpose()?;
+                (role >= 16).then(|| short(allowances.next().ok_or_else(missing)?)).transpose()?;
             Ok((vertex, role, prize, allowance))
         };
         let sites = rising(&site_gaps, &site_runs, sites)?.into_iter().zip(roles).map(site);
@@ -169,6 +169,15 @@ impl Part {
             listing.roots.extend((role & 3 == 3).then_some(vertex));
             listing.groups.extend((role & 4 > 0).then_some(vertex));
             listing.protected.extend((role & 8 > 0).then_some(vertex));
+            if let Some(gate) = allowance.filter(|_| role >= 32) {
+                let terms = listing.terms.get_or_insert_default();
+                if gate == vertex {
+                    terms.gates.push(gate)
+                } else {
+                    terms.yards.push([vertex, gate])
+                }
+                continue;
+            }
             let earlier = allowance.and_then(|own| listing.allowances.insert(vertex, own));
             ensure!(earlier.is_none(), "a site has two limits");
         }

@@ -4,6 +4,7 @@ use crate::listing::{Counted, Kept, Listing, Number};
 use crate::network::Network;
 use crate::rejection::{ensure, rejection};
 use crate::sites::Sites;
+use crate::terms::Terms;
 use crate::tolls::{self, Tolls};
 use crate::trenches::Trenches;
 use crate::{Checked, Vertex, pieces, text};
@@ -34,6 +35,7 @@ pub(crate) struct Prices {
     offers: Vec<Offer>,
     routes: Option<Network>,
     rings: Option<Trenches>,
+    terms: Option<Terms>,
     /// By the file's numbers.
     prizes: BTreeMap<u32, BigDecimal>,
     tolls: Tolls,
@@ -96,8 +98,17 @@ impl Prices {
         }))?;
         let prizes = listing.prizes.iter().map(|(site, prize)| Ok((site + 1, exactly(prize)?)));
         let prizes = prizes.collect::<Checked<_>>()?;
-        let Counted { sites, routes, rings, kept, .. } = listing.finish(Some(0))?;
-        Ok(Self { tolls: tolls::read(text, &sites, &kept), sites, kept, offers, routes, rings, prizes })
+        let Counted { sites, routes, rings, terms, kept, .. } = listing.finish(Some(0))?;
+        Ok(Self {
+            tolls: tolls::read(text, &sites, &kept),
+            sites,
+            kept,
+            offers,
+            routes,
+            rings,
+            terms,
+            prizes,
+        })
     }
 
     pub fn is_plain(&self) -> bool {
@@ -161,12 +172,10 @@ impl Prices {
             let prized = self.sites.prizes.keys().filter(|site| !served.contains(site));
             return Ok(prized.map(|&site| prize(site)).collect());
         }
-        Ok(self
-            .sites
-            .forgone(&ends, &|vertex| self.kept.number(vertex), prize)?
-            .into_iter()
-            .map(prize)
-            .collect())
+        let number = |vertex| self.kept.number(vertex);
+        let forgone = self.sites.forgone(&ends, &number, prize)?;
+        self.terms.iter().try_for_each(|terms| terms.ensure_kept(&ends, &number))?;
+        Ok(forgone.into_iter().map(prize).collect())
     }
 
     /// In the file, in rising order. A plan with rings may have several parallel edges that cost the same.

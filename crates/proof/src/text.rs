@@ -46,6 +46,8 @@ impl<'a> Reader<'a> {
             (_, []) | (None, ["33d32945", ..]) => {}
             (None, ["section", name, ..]) => {
                 self.has_routes |= *name == "routes";
+                self.listing.terms =
+                    self.listing.terms.take().or((*name == "exchanges").then(Default::default));
                 self.section = Some((*name).to_owned());
             }
             (Some("graph"), ["nodes", count]) => declare(&mut self.vertex_count, count)?,
@@ -70,6 +72,18 @@ impl<'a> Reader<'a> {
                 )
             }
             (Some("protection"), ["p", site]) => self.listing.protected.push(vertex(site)?),
+            (Some("exchanges"), [kind @ ("c" | "w"), site, count]) => {
+                let terms = self.listing.terms.get_or_insert_default();
+                let count = count.parse().map_err(|_| rejection!("a count is malformed"))?;
+                if *kind == "c" { &mut terms.capacities } else { &mut terms.premises }
+                    .push((vertex(site)?, count))
+            }
+            (Some("exchanges"), ["y", yard, gate]) => {
+                self.listing.terms.get_or_insert_default().yards.push([vertex(yard)?, vertex(gate)?])
+            }
+            (Some("exchanges"), ["o", gate]) => {
+                self.listing.terms.get_or_insert_default().gates.push(vertex(gate)?)
+            }
             (Some(_), ["end", ..]) => self.section = None,
             (Some(name), [first, ..]) if IGNORED_SECTIONS.contains(&name) && *first != "section" => {}
             _ => return Err(rejection!("this is not part of a problem that the checker knows")),

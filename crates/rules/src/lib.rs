@@ -22,6 +22,7 @@ mod row;
 mod separate;
 mod tuning;
 
+pub use crew::{Crew, Stop};
 pub use districts::run_task;
 pub use instance::Instance;
 

@@ -48,7 +48,33 @@ pub enum ArchiveError {
     Unwritable(String),
 }
 
+/// What an archive has written to memory.
+#[derive(Clone, Default)]
+pub struct Tape(Arc<Mutex<Vec<u8>>>);
+
+impl Tape {
+    pub fn since(&self, start: u64) -> Vec<u8> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)[start as usize..].to_vec()
+    }
+}
+
+impl Write for Tape {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Archive {
+    /// For a proof that becomes part of another.
+    pub fn in_memory() -> (Self, Tape) {
+        let tape = Tape::default();
+        (Self::new(tape.clone(), u64::MAX), tape)
+    }
+
     /// It writes at most `limit` bytes. Each fragment is one write, so `output` needs no buffer.
     pub fn new(output: impl Write + Send + 'static, limit: u64) -> Self {
         Self(Arc::new(Mutex::new(Shelves {

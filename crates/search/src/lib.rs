@@ -26,7 +26,7 @@ mod values;
 mod vetting;
 mod walk;
 
-pub use archive::{Archive, ArchiveError, Contents, Fragment};
+pub use archive::{Archive, ArchiveError, Contents, Fragment, Tape};
 pub use code::{Code, Decision, MAX_DEPTH};
 pub use context::{Cheapest, Context, Unheeded};
 pub use gaps::Gaps;

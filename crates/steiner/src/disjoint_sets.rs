@@ -1,6 +1,6 @@
 //! Union-find with path halving (Tarjan and van Leeuwen 1984).
 
-pub(crate) struct DisjointSets(Vec<u32>);
+pub struct DisjointSets(Vec<u32>);
 
 impl DisjointSets {
     pub fn new(size: usize) -> Self {

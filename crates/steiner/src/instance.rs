@@ -26,6 +26,7 @@ pub struct Instance {
     sites: Arc<Sites>,
     routes: Option<Routes>,
     protected: Vec<Vertex>,
+    exchanges: Option<format::Exchanges>,
     model: LazyModel,
     numbering: Numbering,
     costs: Costs,
@@ -106,6 +107,7 @@ impl Instance {
             sites,
             routes,
             protected,
+            exchanges,
             model,
             numbering,
             costs,
@@ -151,6 +153,7 @@ impl Instance {
             sites,
             routes,
             protected,
+            exchanges,
             model,
             numbering,
             costs,
@@ -270,6 +273,11 @@ impl Instance {
     /// The sites that no single cut may part from the roots, sorted. Nor does it keep this rule.
     pub fn protected(&self) -> &[Vertex] {
         &self.protected
+    }
+
+    /// Nor does it keep these terms.
+    pub fn exchanges(&self) -> Option<&format::Exchanges> {
+        self.exchanges.as_ref()
     }
 
     /// The sites that a plan with these edges leaves out, with their prizes. All are in the file's own numbers.

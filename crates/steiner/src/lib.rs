@@ -51,6 +51,7 @@ mod tiles;
 mod tuning;
 mod virtual_edges;
 
+pub use disjoint_sets::DisjointSets;
 pub use evidence::Text;
 pub use format::ParseError;
 pub use instance::{Instance, StatedEdge, WrongAnswer};

@@ -43,7 +43,7 @@ impl Import<'_> {
         for (files, are_exchanges) in [(&self.sites, false), (&self.exchanges, true)] {
             for file in Tiles::of(files, reader.budget)?.iter() {
                 let mut sites = Sites::read(&file, Form::SITES, &self.hints, reader)?;
-                exchanges::check_terms(&sites.table, &sites.all, are_exchanges, false)?;
+                exchanges::read_terms(&sites.table, &mut sites.all, are_exchanges, false)?;
                 kept.of_sites(&mut sites);
                 has_commas |= sites.table.places_have(DecimalMark::Comma);
                 let is_nameless = sites
@@ -105,16 +105,21 @@ impl Gathered {
             matched.insert(earlier);
             let earlier = &mut self.all[earlier];
             if site.is_source {
-                if site.opening_cost.is_some() {
-                    if earlier.opening_cost.is_some() && earlier.opening_cost != site.opening_cost {
-                        let fault = "is in an earlier file too, with another `opening_cost`";
-                        return Err(ImportError::in_file(
-                            file.file.name,
-                            format!("the exchange {} {fault}", quote(&site.id)),
-                        ));
-                    }
+                let has_other_cost = earlier
+                    .opening_cost
+                    .as_ref()
+                    .zip(site.opening_cost.as_ref())
+                    .is_some_and(|(a, b)| a != b);
+                if has_other_cost || earlier.capacity.zip(site.capacity).is_some_and(|(a, b)| a != b) {
+                    let fault = "is in an earlier file too, with another `opening_cost` or `capacity`";
+                    return Err(ImportError::in_file(
+                        file.file.name,
+                        format!("the exchange {} {fault}", quote(&site.id)),
+                    ));
+                } else if site.opening_cost.is_some() {
                     (earlier.opening_cost, earlier.is_required) = (site.opening_cost, site.is_required);
                 }
+                earlier.capacity = site.capacity.or(earlier.capacity);
                 (earlier.is_source, earlier.is_unwanted) = (true, false);
             } else if !earlier.is_source && !has_same_terms(earlier, &site) {
                 let fault =

@@ -6,6 +6,7 @@ use crate::earth;
 use crate::error::{quote, quote_all};
 use crate::join::bytes_of_cuts;
 use crate::model::legend::Entry;
+use crate::model::terms::Terms;
 use crate::price::avoid::Areas;
 use crate::read::gis::{Dataset, Purpose, Reader};
 use crate::read::kinds::Setting;
@@ -40,6 +41,7 @@ struct Words {
     /// What a plan shows of a town, and the solver has no use for.
     legend: Vec<Entry>,
     protected: BTreeSet<usize>,
+    terms: Terms,
 }
 
 /// What the file of towns shows of the files that refer to it.
@@ -76,7 +78,7 @@ impl Import<'_> {
         words.notes.extend(self.attribution.map(str::to_owned));
         let mut draft = network.draft(words.notes);
         draft.legend.extend(words.legend);
-        draft.protected = words.protected;
+        (draft.protected, draft.terms) = (words.protected, words.terms);
         remarks.extend(limits::impose(&mut draft, self.limit()?)?);
         Ok(Imported {
             remarks,
@@ -93,8 +95,8 @@ impl Import<'_> {
         words: &mut Words,
         reader: Reader,
     ) -> Result<(Vec<Town>, Signs), ImportError> {
-        let towns = Sites::read(towns, Form::TOWNS, &self.hints, reader)?;
-        crate::read::exchanges::check_terms(&towns.table, &towns.all, false, true)?;
+        let mut towns = Sites::read(towns, Form::TOWNS, &self.hints, reader)?;
+        crate::read::exchanges::read_terms(&towns.table, &mut towns.all, false, true)?;
         towns.require_ids()?;
         let Sites { all, table, doubt_of_axes } = towns;
         refuse_nowhere(&all, &table)?;
@@ -115,6 +117,8 @@ impl Import<'_> {
             words.legend.extend(sure.and_then(decimal).map(|sure| Entry::Revenue(vertex, sure)));
             words.legend.extend(town.premises.map(|premises| Entry::Premises(vertex, premises)));
             words.protected.extend((town.is_protected || self.protects_all).then_some(vertex as usize - 1));
+            words.terms.capacities.extend(town.capacity.map(|own| (vertex as usize - 1, own)));
+            words.terms.premises.extend(town.demand().map(|_| (vertex as usize - 1, town.premises())));
             words.legend.extend(town.is_required.then_some(Entry::Required(vertex)));
         }
 

@@ -1,6 +1,7 @@
-//! The planning rules, which are put on a finished draft: a longest route, and protected sites.
+//! The planning rules, which are put on a finished draft: the exchanges' terms, a longest route, and protected sites.
 
 mod ducts;
+mod exchanges;
 mod lookup;
 mod protection;
 mod routes;
@@ -14,7 +15,13 @@ use crate::model::limit::Limit;
 /// Returns the notes that it adds, which count the sites for which a rule gave way (rule 12).
 pub fn impose(draft: &mut Draft, limit: Option<Limit>) -> Result<Vec<String>, ImportError> {
     draft.protected.retain(|site| draft.demands.contains_key(site));
-    let notes = match limit {
+    let of_capacities = exchanges::impose(draft)?;
+    let mut notes = match limit {
+        _ if of_capacities.is_some() && (limit.is_some() || !draft.protected.is_empty()) => {
+            return Err(ImportError(
+                "a `capacity` cannot yet be combined with --max-route or `protect`".into(),
+            ));
+        }
         Some(_) if !draft.protected.is_empty() => {
             return Err(ImportError("--max-route cannot yet be combined with `protect`".into()));
         }
@@ -25,6 +32,7 @@ pub fn impose(draft: &mut Draft, limit: Option<Limit>) -> Result<Vec<String>, Im
         }
         None => protection::impose(draft)?,
     };
+    notes.extend(of_capacities);
     draft.legend.extend(notes.iter().cloned().map(Entry::Note));
     Ok(notes)
 }
@@ -34,7 +42,11 @@ pub fn lift(draft: &mut Draft) -> Result<Option<Limit>, ImportError> {
     let limit = routes::lift(draft)?;
     ducts::mend(draft);
     draft.legend.retain(|entry| match entry {
-        Entry::Note(note) => !routes::NOTES.iter().chain(&protection::NOTES).any(|own| note.starts_with(own)),
+        Entry::Note(note) => !routes::NOTES
+            .iter()
+            .chain(&protection::NOTES)
+            .chain([&exchanges::NOTE])
+            .any(|own| note.starts_with(own)),
         _ => !matches!(entry, Entry::MaxRoute(_) | Entry::TooFar(..) | Entry::Exposed(_) | Entry::Severed(_)),
     });
     Ok(limit)

@@ -6,6 +6,7 @@ use super::limit::Routes;
 use super::order;
 use super::positions::Positions;
 use super::recipe::Recipe;
+use super::terms::Terms;
 use crate::earth::Position;
 use crate::error::quote;
 use crate::hashing::HashMap;
@@ -46,6 +47,7 @@ pub struct Draft {
     pub legend: Vec<Entry>,
     pub routes: Option<Routes>,
     pub protected: BTreeSet<usize>,
+    pub terms: Terms,
 }
 
 impl Draft {
@@ -88,6 +90,7 @@ impl Draft {
                 lengths: routes.lengths.clone(),
                 allowances: routes.allowances.iter().map(|&(site, most)| (own(site), most)).collect(),
             }),
+            terms: Terms::of(instance),
             protected: instance.protected().iter().copied().map(own).collect(),
         })
     }

@@ -10,6 +10,7 @@ use crate::parallel::in_chunks;
 use crate::read::site::Demand;
 use std::fmt::{self, Write};
 use std::io;
+use steiner::format::Exchanges;
 
 const END: &str = "END\n";
 /// Most lines of a graph are shorter.
@@ -89,6 +90,22 @@ impl Draft {
         if !self.protected.is_empty() {
             let sites = Vec::from_iter(&self.protected);
             add_section(&mut file, "Protection", &sites, |out, &site| writeln!(out, "P {}", site + 1));
+        }
+        if let Some(Exchanges { capacities, premises, gates, yards }) = self.terms.section(&self.demands) {
+            let counts = [('C', capacities), ('W', premises)].into_iter();
+            let counts = counts
+                .flat_map(|(key, all)| all.into_iter().map(move |(own, count)| (key, own, Some(count))));
+            let gates = gates.into_iter().map(|gate| ('O', gate, None));
+            let yards = yards.into_iter().map(|(yard, gate)| ('Y', yard, Some(gate + 1)));
+            add_section(
+                &mut file,
+                "Exchanges",
+                &Vec::from_iter(counts.chain(gates).chain(yards)),
+                |out, line| match line {
+                    (key, vertex, Some(number)) => writeln!(out, "{key} {} {number}", vertex + 1),
+                    (key, vertex, None) => writeln!(out, "{key} {}", vertex + 1),
+                },
+            );
         }
         let placed = Vec::from_iter(self.positions.placed().map(|(vertex, _)| vertex as u32));
         if !placed.is_empty() {

@@ -39,7 +39,8 @@ impl<'a> InPieces<'a> {
             .par_iter()
             .filter(|entry| entry.is_of_the_head())
             .map(|entry| entry.to_string().len() as u64 + 1);
-        let fits = draft.edges.par_iter().all(|edge| own.cost(&edge.cost).is_some())
+        let fits = draft.terms.capacities.is_empty()
+            && draft.edges.par_iter().all(|edge| own.cost(&edge.cost).is_some())
             && prizes().all(|prize| own.units(prize).is_some())
             && head.sum::<u64>() <= MOST_HEAD_BYTES;
         fits.then_some(own)
@@ -110,12 +111,8 @@ impl<'a> InPieces<'a> {
         });
         let (is_group, is_protected) = (draft.groups.contains(own), draft.protected.contains(own));
         let allowance = draft.routes.as_ref().and_then(|routes| routes.allowances.get(own).copied());
-        (demand.is_some() || is_group || is_protected || allowance.is_some()).then_some(pieces::Site {
-            vertex,
-            demand,
-            is_group,
-            is_protected,
-            allowance,
-        })
+        let gate = draft.terms.gates.get(own).or(draft.terms.yards.get(own)).map(|&gate| gate as u32);
+        (demand.is_some() || is_group || is_protected || allowance.or(gate).is_some())
+            .then_some(pieces::Site { vertex, demand, is_group, is_protected, allowance, gate })
     }
 }

@@ -27,5 +27,6 @@ mod spurs;
 pub mod stamp;
 mod straights;
 pub mod survey;
+pub mod terms;
 mod text;
 pub mod tips;

@@ -4,7 +4,7 @@
 use super::draft::{Cost, Draft, Edge};
 use crate::read::site::{Demand, Site};
 
-pub const NOTE: &str = "The cost includes that of the exchanges that are opened. One that may stay closed has only its shortest drop.";
+pub const NOTE: &str = "The cost includes that of the exchanges that are opened.";
 
 /// Returns whether there are any. One that is `required` stays a root, and its gate must be served.
 pub fn add_gates(sites: &mut [Site], draft: &mut Draft) -> bool {

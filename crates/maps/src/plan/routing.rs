@@ -11,6 +11,7 @@ use crate::read::site;
 use rayon::prelude::*;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use steiner::DisjointSets;
 use steiner::format::Amount;
 
 /// With no exchange the routes rest on the middle, and that on the routes. They settle in a few rounds.
@@ -50,6 +51,36 @@ impl Atlas {
         }
         laid.par_sort_unstable_by_key(|laid| laid.edge);
         Network::new(self, &laid, forgone).and_then(|network| network.settle(&laid, stops)).unwrap_or(laid)
+    }
+
+    /// Of the `usable` edges, those that give no site to an exchange that may have no room for it, and use no drop of a closed one.
+    fn within_terms(&self, mut usable: Vec<usize>, laid: &[Laid], is_group: &[bool]) -> Vec<usize> {
+        let Some(terms) = self.instance.exchanges() else { return usable };
+        let mut sets = DisjointSets::new(is_group.len());
+        let mut is_laid = vec![false; is_group.len()];
+        for ends in laid.iter().map(|own| self.vertices(own.edge)) {
+            sets.join(ends);
+            ends.iter().for_each(|&end| is_laid[end as usize] = true);
+        }
+        let grounds = terms.grounds(self.instance.graph()).map(|own| own.0);
+        let unused = HashSet::from_iter(grounds.filter(|&own| !is_laid[own as usize]));
+        usable.retain(|&edge| !self.vertices(edge).iter().any(|end| unused.contains(end)));
+        self.instance.sites().roots.iter().for_each(|&root| is_laid[root as usize] = true);
+        if !terms.capacities.is_empty() {
+            // Any other vertex goes with the first tree that a free edge joins it to.
+            for ends in usable.iter().map(|&edge| self.vertices(edge)) {
+                let [a, b] = ends.map(|end| sets.find(end));
+                let is_street = ends.iter().all(|&end| !is_group[end as usize]);
+                if is_street && !(is_laid[a as usize] && is_laid[b as usize]) {
+                    sets.join([a, b]);
+                    is_laid[a as usize] |= is_laid[b as usize];
+                }
+            }
+            usable.retain(|&edge| {
+                self.vertices(edge).map(|end| sets.find(end)).windows(2).all(|own| own[0] == own[1])
+            });
+        }
+        usable
     }
 
     /// A site that has a drop from an earlier plan is served at the end of that, as it was then, whatever else is within reach.
@@ -101,7 +132,7 @@ impl<'a> Network<'a> {
                 && instance.stated_cost(edge as u32 - 1) == *fee.unwrap_or(&nothing)
         };
         let usable = (1..=graph.edges().len()).into_par_iter().filter(|&edge| is_free(edge) || is_paid(edge));
-        let usable = Some(Vec::from_par_iter(usable))
+        let usable = Some(atlas.within_terms(Vec::from_par_iter(usable), laid, &is_group))
             .filter(|usable| usable.len() > laid.len() || atlas.has_rings())?;
         let length = |edge: usize| {
             atlas.is_cable(edge).then_some(())?;

@@ -283,6 +283,7 @@ fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
         .with_amount("revenue", site.revenue.as_ref())
         .with("source", site.is_source.then_some(true))
         .with_amount(OPENING_COST, site.opening_cost.as_ref().filter(|_| site.is_source))
+        .with("capacity", site.capacity.filter(|_| site.is_source))
         .with("required", site.is_required.then_some(true))
         .with("premises", site.premises())
         .with(TOO_FAR, site.is_too_far.then_some(true))

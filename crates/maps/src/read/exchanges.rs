@@ -3,7 +3,7 @@
 
 use super::gis::Purpose;
 use super::schema::Schema;
-use super::sheet::columns::{OPENING_COST, SOURCE};
+use super::sheet::columns::{CAPACITY, OPENING_COST, SOURCE};
 use super::site::Site;
 use super::table::{Table, yes_or_no};
 use super::word::is_blank;
@@ -74,16 +74,27 @@ fn has_origins(table: &Table) -> bool {
         .is_some_and(|schema| schema.lists(SOURCE[0]))
 }
 
-/// Refuses what a plan would not heed. `are_all` exchanges in a file of those, and a sheet of towns may have no opening costs.
-pub fn check_terms(table: &Table, sites: &[Site], are_all: bool, are_towns: bool) -> Result<(), ImportError> {
+/// Gives the exchanges their capacities, and refuses what a plan would not heed. A school's `capacity` is its own affair.
+/// `are_all` exchanges in a file of those, and a sheet of towns may have no opening costs.
+pub fn read_terms(
+    table: &Table,
+    sites: &mut [Site],
+    are_all: bool,
+    are_towns: bool,
+) -> Result<(), ImportError> {
+    let numbers = table.numbers(CAPACITY);
     for (row, site) in table.rows.iter().zip(sites).filter(|(_, site)| !site.is_unwanted) {
-        let is_exchange = are_all || site.is_source;
-        if is_exchange && table.fields(row).text(&["capacity"]).is_some_and(|own| !is_blank(&own)) {
-            let fault = "a plan cannot yet keep to an exchange's `capacity`. Delete or rename that column";
-            return Err(table.row_fault(row, fault));
-        } else if site.opening_cost.as_ref().is_some_and(|own| own.float() > 0.0)
-            && (are_towns || !is_exchange)
-        {
+        let (is_exchange, cell) = (are_all || site.is_source, table.cell(row, CAPACITY));
+        if is_exchange && !is_blank(cell.text) {
+            let what = "a whole number of premises, or an empty cell for no limit";
+            let count = numbers.read(&cell, what)?.parse().unwrap_or(f64::NAN);
+            let fits = count.fract() == 0.0 && (0.0..=u32::MAX.into()).contains(&count);
+            site.capacity = Some(fits.then_some(count as u32).ok_or_else(|| cell.expected(what))?);
+            let mut fields = site.attributes.fields();
+            fields.remove(CAPACITY[0]);
+            site.attributes = fields.into();
+        }
+        if site.opening_cost.as_ref().is_some_and(|own| own.float() > 0.0) && (are_towns || !is_exchange) {
             return Err(table.cell(row, OPENING_COST).fault(match are_towns {
                 true => "an `opening_cost` needs a map of --roads",
                 false => "only an exchange has an `opening_cost`. Give it `source` 1",

@@ -55,6 +55,9 @@ pub struct Site {
         deserialize_with = "read"
     )]
     pub opening_cost: Option<Amount>,
+    /// Of an exchange: the most premises that it may serve.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capacity: Option<u32>,
     /// The vertex whose edge [bears that](crate::model::openings).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gate: Option<u32>,

@@ -3,8 +3,8 @@
 use super::gis::{Crs, Dataset, Format, Geometry, Purpose, Reader, Shape, Stated, strip_plan};
 use super::place::Outline;
 use super::sheet::columns::{
-    Form, ID, LATITUDE, LONGITUDE, NAME, OPENING_COST, PREMISES, PROTECT, REQUIRED, REVENUE, SERVE, SOURCE,
-    X, Y,
+    CAPACITY, Form, ID, LATITUDE, LONGITUDE, NAME, OPENING_COST, PREMISES, PROTECT, REQUIRED, REVENUE, SERVE,
+    SOURCE, X, Y,
 };
 use super::site::Site;
 use super::standing::Standing;
@@ -140,8 +140,11 @@ impl Reading<'_> {
         let name = text(NAME).or_else(address).or_else(french).unwrap_or_else(|| id.clone());
         strip_plan(&mut fields);
         let is_source = self.has_sources && self.is_exchange(&cell(SOURCE))?;
-        for &column in
-            self.form.columns.iter().filter(|&&own| own != SOURCE || (self.has_sources && !self.is_osm))
+        for &column in self
+            .form
+            .columns
+            .iter()
+            .filter(|&&own| own != CAPACITY && (own != SOURCE || (self.has_sources && !self.is_osm)))
         {
             let (name, heading) = (column[0], self.table.heading(column));
             let is_named = self.hints.columns.of(self.form, column).is_some();
@@ -178,6 +181,7 @@ impl Reading<'_> {
             premises: text(PREMISES).map(|_| self.premises(row)).transpose()?,
             fee: None,
             opening_cost: text(OPENING_COST).map(|_| self.opening_cost(row)).transpose()?,
+            capacity: None,
             gate: None,
             is_too_far: false,
             is_connected: false,

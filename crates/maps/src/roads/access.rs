@@ -76,9 +76,6 @@ pub fn find<'a>(
     for (point, foot) in gaps.feet {
         all[point].feet.extend(parts.contains(&streets.pieces[foot.spot.piece].part).then_some(foot));
     }
-    for (point, taps) in points.iter().zip(&mut all) {
-        point.candidate.as_ref().map_or(Ok(()), |id| taps.keep_one_drop(id, streets))?;
-    }
     streets.keep(&parts, report);
     let findings = sites.filter_map(|(site, &point)| Some((site, all[point].finding(site, rules)?)));
     for (site, (kind, detail)) in Vec::from_par_iter(findings) {
@@ -264,20 +261,6 @@ impl Taps {
         } else {
             self.feet.extend(drops.all(at, &is_wanted)?);
         }
-        Ok(())
-    }
-
-    /// Two drops of an exchange that stays closed would be a way through its plot.
-    fn keep_one_drop(&mut self, id: &str, streets: &Streets) -> Result<(), ImportError> {
-        let part = |foot: &Foot| streets.pieces[foot.spot.piece].part;
-        if self.feet.iter().any(|foot| part(foot) != part(&self.feet[0])) {
-            return Err(ImportError(format!(
-                "exchange {id} has an `opening_cost`, and so only one drop, but it stands by roads that are not joined \
-                 to each other. Join them, make it `required`, or move it"
-            )));
-        }
-        self.feet =
-            self.feet.iter().copied().min_by(|a, b| a.metres.total_cmp(&b.metres)).into_iter().collect();
         Ok(())
     }
 

@@ -14,8 +14,6 @@ pub struct Point {
     pub is_building: bool,
     /// See [`Site::stays`].
     pub stays: bool,
-    /// The id of an exchange that may stay closed.
-    pub candidate: Option<Box<str>>,
 }
 
 impl Point {
@@ -48,7 +46,6 @@ pub fn of(sites: &[Site]) -> (Vec<Point>, Vec<usize>) {
         demand: site.demand(),
         is_building: site.is_building,
         stays: site.stays,
-        candidate: site.opening().filter(|_| !site.is_required).map(|_| site.id.to_string().into()),
     };
     let own = Vec::from_iter((0..sites.len()).filter(|&site| point_of[site] == site));
     let mut points = Vec::from_par_iter(own.into_par_iter().map(|site| point(&sites[site])));

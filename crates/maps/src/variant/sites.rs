@@ -91,6 +91,15 @@ pub fn change_in_graph(draft: &mut Draft, text: &str) -> Result<String, ImportEr
     draft.legend.extend((demand == Some(Demand::Required)).then_some(Entry::Required(number)));
     let kept = revenue.filter(|_| !matches!(demand, Some(Demand::Prize(_))));
     draft.legend.extend(kept.map(|revenue| Entry::Revenue(number, revenue)));
+    let stated = |entry: &Entry| {
+        if let Entry::Premises(own, count) = *entry { (own == number).then_some(count) } else { None }
+    };
+    let known = draft.terms.premises.get(&site).copied().filter(|&count| count > 0);
+    let count = draft.legend.iter().find_map(stated).or(known).unwrap_or(1);
+    draft
+        .terms
+        .premises
+        .insert(site, count * u32::from(demand.as_ref().is_some_and(|own| *own != Demand::Root)));
     set_demand(draft, site, demand)?;
     Ok(format!("{} {words}", draft.name(site).replace('`', "")))
 }

@@ -6,6 +6,7 @@ mod bids;
 mod bills;
 mod bindings;
 mod blanks;
+mod capacities;
 mod chains;
 mod claims;
 mod conventions;

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 
 const STREET: &[Metres] = &[[0.0, 0.0], [1000.0, 0.0]];
+pub const BEND: &[Metres] = &[[0.0, 0.0], [300.0, 0.0], [300.0, 80.0], [0.0, 80.0]];
 
 /// With a house 100 m from each end, and a candidate at each. Cable costs 200 if both open, and else 900.
 fn street(west: Value, east: Value) -> Town {
@@ -68,7 +69,11 @@ fn a_closed_exchange_is_no_shortcut() {
     let without = town(&[south, north], None).plan().cost;
     assert!(without > 1600.0);
     town(&[south, north], Some(dear.clone())).plan().assert_costs(without);
-    assert_refused(town(&[south, &[[1000.0, 40.0], [400.0, 40.0]]], Some(dear)), "only one drop");
+    Town { max_route: Some(5000.0), ..town(&[south, north], Some(dear.clone())) }
+        .plan()
+        .assert_costs(without);
+    // Only the candidate leads to the northern street.
+    town(&[south, &[[1000.0, 40.0], [400.0, 40.0]]], Some(dear)).plan().assert_costs(100_240.0);
 }
 
 #[test]
@@ -101,9 +106,6 @@ fn variants_phases_curves_and_later_plans_count_it_once() {
 
 #[test]
 fn what_no_plan_would_heed_is_refused_by_name() {
-    assert_refused(town("id,lat,lon,source,capacity\nx,48,9,1,500\na,48,9.001,,\n"), "row 2");
-    assert_refused(street(json!({"capacity": 500}), json!({})), "`capacity`");
-    town("id,lat,lon,source,capacity\nx,48,9,1,\nschool,48,9.00134,,300\n").plan().assert_costs(100.0);
     assert_refused(town("id,lat,lon,opening_cost\nx,48,9,500\n"), "only an exchange");
     assert_refused(town("id,lat,lon,source,opening_cost\nx,48,9,1,-5\n"), "row 2");
     assert_refused(
@@ -151,4 +153,44 @@ fn it_is_the_best_of_a_plan_for_each_set_of_exchanges() {
         let shares = chosen.those("kind", "site").into_iter().filter_map(|own| own["cost_share"].as_f64());
         assert!((shares.sum::<f64>() - spend).abs() < 1e-6, "seed {seed}");
     }
+}
+
+/// Drops are cheap, and the candidates stand between streets, so each has several and a way through its plot would pay.
+#[test]
+fn an_opened_exchange_has_all_its_drops_and_a_closed_one_lends_none() {
+    let mut had_rule = 0;
+    for seed in 0..30 {
+        let dice = &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed);
+        let mut place = || [dice.random_range(5.0..295.0), dice.random_range(5.0..75.0)];
+        let (candidates, homes) = ([(); 3].map(|()| place()), [(); 8].map(|()| place()));
+        let costs = [(); 3].map(|()| f64::from(dice.random_range(1..150)));
+        let rules = Rules { reach: (seed % 3 == 0).then_some(15.0), ..Rules::default() };
+        let plan = |open: &dyn Fn(usize) -> Option<f64>| {
+            let exchange = |own: usize| {
+                Some(point(candidates[own], json!({"id": own, "source": 1, "opening_cost": open(own)?})))
+            };
+            let homes = (0..8).map(|own| point(homes[own], json!({"id": 10 + own})));
+            let sites = layer((0..3).filter_map(exchange).chain(homes));
+            let max_route = (seed % 3 == 1).then_some(2000.0);
+            Town {
+                roads: lines(&[BEND]),
+                sites,
+                rules,
+                max_route,
+                tariffs: Some("class,price\ndrop,0.5\n*,1"),
+                ..Town::default()
+            }
+            .plan()
+        };
+        let of_set = |set: usize| {
+            let opening: f64 = (0..3).filter(|own| set >> own & 1 == 1).map(|own| costs[own]).sum();
+            opening + plan(&|own| (set >> own & 1 == 1).then_some(0.0)).cost
+        };
+        let (chosen, best) =
+            (plan(&|own| Some(costs[own])), (1..8).map(of_set).fold(f64::INFINITY, f64::min));
+        assert!((chosen.cost - best).abs() < 0.1, "seed {seed}: {} for {best}", chosen.cost);
+        chosen.assert_costs(chosen.billed("total", "cost"));
+        had_rule += usize::from(chosen.file.contains("SECTION Exchanges"));
+    }
+    assert!(had_rule > 20);
 }

@@ -133,7 +133,9 @@ impl Solved {
             Instance::parse(file.as_bytes(), Settings::default().with_assurance(assurance)).unwrap(),
         );
         let ruled: Option<Arc<dyn Ruled>> = match (instance.routes(), instance.protected()) {
-            (None, []) => None,
+            (None, []) => instance
+                .exchanges()
+                .map(|_| Arc::new(exchanges::Instance::new(instance.clone()).unwrap()) as _),
             (Some(_), _) => Some(Arc::new(rules::Instance::new(instance.clone()).unwrap())),
             (None, _) => Some(Arc::new(rings::Instance::new(instance.clone()).unwrap())),
         };

@@ -45,6 +45,11 @@ const RULES: &[Rule] = &[
         read: |file| Ok(Arc::new(rings::Instance::new(file)?)),
         divides: false,
     },
+    Rule {
+        applies: |file| file.exchanges().is_some(),
+        read: |file| Ok(Arc::new(exchanges::Instance::new(file)?)),
+        divides: true,
+    },
 ];
 
 /// Any other task goes to `rules`, which passes on those of `areas` and `steiner`.

@@ -3,6 +3,7 @@
 //! The solver fills these in, so they work nothing out for it: an error in shared code would be checked against itself.
 
 mod areas;
+mod exchanges;
 pub(crate) mod items;
 mod probing;
 mod rings;
@@ -11,6 +12,7 @@ mod series;
 
 pub use crate::units::{Ends, PieceId};
 pub use areas::{Division, Subtour};
+pub use exchanges::{CapacityCover, ExchangeNode, ExchangeRecord};
 pub use probing::{Deduction, Edit, Probe, Probing};
 pub use rings::{RingRecord, RingRow};
 pub use routes::{RouteCut, RouteNode, RouteRecord};
@@ -43,6 +45,8 @@ pub enum Record {
     Area(#[serde(with = "serde_bytes")] Vec<u8>),
     /// For a file with protected sites, as `Routes` is.
     Rings(RingRecord),
+    /// For a file with an Exchanges section and no longest route, as `Routes` is.
+    Exchanges(ExchangeRecord),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,8 +17,17 @@ impl Network {
         }
         sites.groups.iter().for_each(|&group| points[group as usize].is_group = true);
         let is_street = Vec::from_par_iter(points.par_iter().map(|point| !point.is_group));
+        // A candidate's grounds are entered only through its gate.
+        let mut gates = vec![NONE; file.exchanges().map_or(0, |_| points.len())];
+        file.exchanges()
+            .iter()
+            .flat_map(|own| own.grounds(graph))
+            .for_each(|(own, gate)| gates[own as usize] = gate);
+        let may_enter = |vertex: u32, from: u32| {
+            gates.get(vertex as usize).is_none_or(|own| [NONE, gates[from as usize]].contains(own))
+        };
         let (last_edges, only_ways) = rayon::join(
-            || find_shortest(graph, routes, (&sites.roots, &is_street), &mut points),
+            || find_shortest(graph, routes, (&sites.roots, &is_street), may_enter, &mut points),
             || only_ways(graph, &sites.roots, &is_street),
         );
         let order = along_routes(graph, &sites.roots, &last_edges);
@@ -35,7 +44,7 @@ impl Network {
                 let fits = from.shortest < FAR && from.shortest + i64::from(length) <= limit;
                 let is_proper =
                     next.vertex != own && !from.is_group && only_ways[next.vertex as usize] != next.edge;
-                (fits && is_proper).then(|| {
+                (fits && is_proper && may_enter(own, next.vertex)).then(|| {
                     let choice = 2 * next.edge + u32::from(graph.edges()[next.edge as usize].ends[0] == own);
                     (Link { tail: numbers[next.vertex as usize], length, cost: next.cost, ..absence }, choice)
                 })
@@ -76,6 +85,7 @@ fn find_shortest(
     graph: &Graph,
     routes: &Routes,
     (roots, is_street): (&[u32], &[bool]),
+    may_enter: impl Fn(u32, u32) -> bool,
     points: &mut [Point],
 ) -> Vec<EdgeId> {
     let mut last_edges = vec![NONE; points.len()];
@@ -94,7 +104,7 @@ fn find_shortest(
         for next in graph.neighbours(vertex) {
             let (point, further) =
                 (&mut points[next.vertex as usize], distance + i64::from(routes.lengths[next.edge as usize]));
-            if further < point.shortest && further <= point.limit {
+            if further < point.shortest && further <= point.limit && may_enter(next.vertex, vertex) {
                 (point.shortest, point.nearest_root, last_edges[next.vertex as usize]) =
                     (further, root, next.edge);
                 frontier.push_as(is_corner[next.vertex as usize] && !point.is_group, further, next.vertex);

@@ -29,8 +29,10 @@ pub enum Fault {
     WrongLengths { edges: usize, lengths: usize },
     #[error("vertex {0} is protected, but has no T, TP or RootP line")]
     ProtectsNoSite(u64),
-    #[error("protected sites and a longest route cannot be asked for together")]
-    ProtectionWithRoutes,
+    #[error("vertex {vertex} is not {what}")]
+    IsNot { vertex: u64, what: &'static str },
+    #[error("{0} cannot be asked for together")]
+    Together(&'static str),
     #[error("too many {what}: the limit is {limit}")]
     TooLarge { what: &'static str, limit: u64 },
     #[error("vertex {vertex} is out of range: the vertices are 1 to {vertices}")]

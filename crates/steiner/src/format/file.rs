@@ -1,9 +1,10 @@
 //! A file, once it is read.
 
 use super::costs::{Costs, Count, Counted, StatedGraph};
+use super::exchanges::ExchangesSection;
 use super::protection::ProtectionSection;
 use super::routes::RoutesSection;
-use super::{Fault, LazyModel, Numbering, ParseError, Routes, Sites};
+use super::{Exchanges, Fault, LazyModel, Numbering, ParseError, Routes, Sites};
 use crate::graph::{Graph, Vertex};
 use std::sync::{Arc, OnceLock};
 
@@ -17,6 +18,8 @@ pub struct File {
     pub routes: Option<Routes>,
     /// Sorted. Nor does it know of these.
     pub protected: Vec<Vertex>,
+    /// Nor of these.
+    pub exchanges: Option<Exchanges>,
     pub model: LazyModel,
     pub numbering: Numbering,
     pub costs: Costs,
@@ -36,6 +39,7 @@ impl File {
         mut stated: StatedGraph,
         routes: Option<RoutesSection>,
         protection: Option<ProtectionSection>,
+        exchanges: Option<ExchangesSection>,
         count: Count,
     ) -> Result<Self, ParseError> {
         let (size, has_root) = ((stated.vertices as u64, stated.edges.len()), !stated.roots.is_empty());
@@ -43,13 +47,25 @@ impl File {
         let routes = routes.map(|section| section.finish(size, has_root, &numbering)).transpose()?;
         let protected = match protection {
             Some(section) if routes.is_some() => {
-                return Err(ParseError { line: section.line, fault: Fault::ProtectionWithRoutes });
+                return Err(ParseError {
+                    line: section.line,
+                    fault: Fault::Together("protected sites and a longest route"),
+                });
             }
             Some(section) => section.finish(&stated, &numbering)?,
             None => Vec::new(),
         };
         let (Counted { graph, sites, model }, costs) = count(&stated)?;
+        let exchanges = exchanges.map(|section| {
+            let clash = match routes {
+                Some(_) if section.has_capacities() => "capacities and a longest route",
+                None if !protected.is_empty() => "protected sites and an Exchanges section",
+                _ => return section.finish(&graph, &sites, &numbering),
+            };
+            Err(ParseError { line: section.line, fault: Fault::Together(clash) })
+        });
         Ok(Self {
+            exchanges: exchanges.transpose()?,
             name: None,
             graph,
             sites,

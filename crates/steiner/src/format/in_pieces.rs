@@ -2,6 +2,7 @@
 
 use super::costs::{Count, StatedEdges, StatedGraph, StatedPrize};
 use super::decimal::{Decimal, MAX_PLACES};
+use super::exchanges::ExchangesSection;
 use super::protection::ProtectionSection;
 use super::routes::RoutesSection;
 use super::stp::MAX_NAME_LETTERS;
@@ -115,12 +116,15 @@ fn problem(
     let allowances = sites.iter().filter_map(|site| Some((number(site.vertex), site.allowance?)));
     let routes = facts.limit.map(|limit| RoutesSection::of(limit, lengths, allowances));
     let protection = ProtectionSection::of(those(|site| site.is_protected).map(number));
+    let exchanges = ExchangesSection::of(sites.iter().filter_map(|site| Some([site.vertex, site.gate?])));
     drop(sites);
-    File::of(stated, routes, protection, count)
+    File::of(stated, routes, protection, exchanges, count)
 }
 
 /// Some edges and sites of such a file, numbered afresh, with no model. Both rise.
-pub(crate) fn excerpt(facts: &pieces::Facts, graph: pieces::Graph) -> Result<File, ParseError> {
+pub(crate) fn excerpt(facts: &pieces::Facts, mut graph: pieces::Graph) -> Result<File, ParseError> {
+    // It may have a gate without its edge.
+    graph.sites.iter_mut().for_each(|site| site.gate = None);
     let edges = graph.edges.iter().map(|edge| Edge { ends: edge.ends, cost: edge.cost }).collect();
     let lengths = graph.edges.iter().map(|edge| edge.length).collect();
     problem(facts, Listed { edges, lengths, sites: graph.sites }, &|own| own.without_a_model())

@@ -5,6 +5,7 @@ mod costs;
 mod decimal;
 pub(crate) mod disguise;
 mod exact;
+mod exchanges;
 mod fault;
 mod file;
 pub(crate) mod in_pieces;
@@ -28,6 +29,7 @@ mod tolls;
 
 pub use costs::{Costs, Rounding};
 pub use decimal::{Amount, Scale};
+pub use exchanges::{Exchanges, Shortfall};
 pub use fault::{Fault, ParseError};
 pub use file::File;
 pub use limits::{MAX_EDGES, MAX_VERTICES};

@@ -2,6 +2,7 @@
 
 use super::costs::{Count, StatedEdge, StatedEdges, StatedGraph, StatedPrize};
 use super::decimal::Decimal;
+use super::exchanges::ExchangesSection;
 use super::line::{Line, unexpected};
 use super::plain_line::PlainLine;
 use super::protection::ProtectionSection;
@@ -40,6 +41,7 @@ enum Section {
     Groups,
     Routes,
     Protection,
+    Exchanges,
     Coordinates,
     /// Says nothing about the optimum.
     Skipped,
@@ -71,6 +73,7 @@ struct Parser<'a> {
     groups: Vec<Located<u64>>,
     routes: Option<RoutesSection>,
     protection: Option<ProtectionSection>,
+    exchanges: Option<ExchangesSection>,
     coordinates: Vec<Located<(u64, [f64; 2])>>,
 }
 
@@ -194,6 +197,7 @@ impl<'a> Parser<'a> {
             Some(Section::Protection) => {
                 self.protection.get_or_insert_default().read(self.line, keyword, line)
             }
+            Some(Section::Exchanges) => self.exchanges.get_or_insert_default().read(self.line, keyword, line),
             Some(Section::Coordinates) => self.read_coordinates(keyword, line),
             Some(Section::Skipped) => Ok(()),
         }
@@ -216,6 +220,10 @@ impl<'a> Parser<'a> {
                 return Err(Fault::Repeated("the Protection section"));
             }
             b"protection" => Section::Protection,
+            b"exchanges" if self.exchanges.replace(ExchangesSection::opening_at(self.line)).is_some() => {
+                return Err(Fault::Repeated("the Exchanges section"));
+            }
+            b"exchanges" => Section::Exchanges,
             b"coordinates" => Section::Coordinates,
             b"tree" | b"treedecomposition" | b"drawing" | b"presolve" | b"solutions" => Section::Skipped,
             // A section that we do not know might change the problem.
@@ -369,7 +377,7 @@ impl<'a> Parser<'a> {
             self.speaks_of_prizes || self.group_count.is_some() || !roots.is_empty() || !prizes.is_empty();
         let edges = StatedEdges::Lines(self.edges);
         let stated = StatedGraph { vertices: vertices as usize, edges, terminals, roots, prizes, groups };
-        let file = File::of(stated, self.routes, self.protection, count)?;
+        let file = File::of(stated, self.routes, self.protection, self.exchanges, count)?;
         Ok(File {
             name: self.name,
             doubts: self.doubts,

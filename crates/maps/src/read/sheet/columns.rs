@@ -21,6 +21,7 @@ pub const PROTECT: Column = &["protect"];
 pub const PREMISES: Column = &["premises", "unit_count"];
 pub const SOURCE: Column = &["source"];
 pub const OPENING_COST: Column = &["opening_cost", "opening_co"];
+pub const CAPACITY: Column = &["capacity"];
 
 pub const FROM: Column = &["from"];
 pub const TO: Column = &["to"];
@@ -78,8 +79,23 @@ pub struct Form {
     pub keys: &'static [&'static [Column]],
 }
 
-const fn of_places(id: Column) -> [Column; 13] {
-    [id, NAME, LATITUDE, LONGITUDE, X, Y, SERVE, REVENUE, PREMISES, REQUIRED, PROTECT, SOURCE, OPENING_COST]
+const fn of_places(id: Column) -> [Column; 14] {
+    [
+        id,
+        NAME,
+        LATITUDE,
+        LONGITUDE,
+        X,
+        Y,
+        SERVE,
+        REVENUE,
+        PREMISES,
+        REQUIRED,
+        PROTECT,
+        SOURCE,
+        OPENING_COST,
+        CAPACITY,
+    ]
 }
 
 impl Form {

@@ -1,0 +1,114 @@
+//! A file with an Exchanges section, as the engine sees it.
+
+use crate::blueprint::Blueprint;
+use crate::forest::Forest;
+use crate::heuristic::mended;
+use crate::map::Map;
+use crate::plan::{self, Plan};
+use crate::presolve::Presolver;
+use crate::tuning::BYTES_PER_EDGE;
+use rules::Stop;
+use search::{Cost, Failure, Presolved, Unrounded};
+use std::sync::Arc;
+use steiner::Start;
+use steiner::graph::EdgeId;
+
+/// Its costs are those of plans, with no tolls. Its solutions do not depend on any plan.
+pub struct Instance {
+    map: Arc<Map>,
+    start: Option<Start>,
+}
+
+impl Instance {
+    /// It can be solved only if the file was parsed to be verified or certified. It fails if the capacities are too few.
+    pub fn new(file: Arc<steiner::Instance>) -> Result<Self, Failure> {
+        let terms = file.exchanges().ok_or_else(|| Failure("the file has no Exchanges section".into()))?;
+        let (map, graph) = (Map::new(file.clone(), terms), file.graph());
+        let edges = (graph.vertex_count(), graph.edges().iter().map(|edge| edge.ends));
+        if let Some(first) =
+            terms.shortfalls(edges, &file.sites().roots, graph.terminals().iter().copied()).first()
+        {
+            return Err(Failure(first.in_words(|vertices| map.names(vertices))));
+        }
+        let start = file.start().and_then(|given| {
+            let joined =
+                || mended(&map, &Forest::of_edges(&map, given.edges.iter().copied()), 0, &Stop::default());
+            let forest = Forest::of_plan(&map, &given.given).or_else(|| joined().ok())?;
+            let edges = forest.sorted_edges();
+            Some(Start {
+                solution: Some(forest.solution(&map)),
+                cost: file.total(&file.stated_edges(&edges)),
+                missing: given.missing,
+                added: edges.iter().filter(|edge| given.given.binary_search(edge).is_err()).count(),
+                given: given.given.clone(),
+                edges,
+            })
+        });
+        Ok(Self { map: map.into(), start })
+    }
+}
+
+impl steiner::Ruled for Instance {
+    fn file(&self) -> &Arc<steiner::Instance> {
+        &self.map.file
+    }
+
+    fn edges_of(&self, solution: &[u8]) -> Option<Vec<EdgeId>> {
+        Forest::decode(&self.map, solution).map(|forest| forest.sorted_edges())
+    }
+
+    fn start(&self) -> Option<&Start> {
+        self.start.as_ref()
+    }
+
+    fn admits(&self, edges: &[EdgeId]) -> bool {
+        Forest::of_plan(&self.map, edges).is_some()
+    }
+
+    fn bytes_to_start(&self) -> u64 {
+        BYTES_PER_EDGE * self.map.graph().edges().len() as u64
+    }
+}
+
+impl search::Instance for Instance {
+    fn cost_of(&self, solution: &[u8]) -> Option<Cost> {
+        Forest::decode(&self.map, solution).map(|forest| forest.cost(&self.map))
+    }
+
+    fn offset(&self) -> Cost {
+        let file = &self.map.file;
+        file.tolls().total().saturating_mul(10u64.saturating_pow(file.scale().places))
+    }
+
+    fn has_solution(&self) -> bool {
+        self.map.file.is_feasible()
+    }
+
+    fn unrounded_cost_of(&self, solution: &[u8]) -> Option<Unrounded> {
+        let file = &self.map.file;
+        file.rounded_to()?;
+        file.unrounded(&file.stated_edges(&steiner::Ruled::edges_of(self, solution)?))
+    }
+
+    fn presolver(&self, seed: u64) -> Box<dyn search::Presolver> {
+        let start = self.start.as_ref().and_then(|start| Forest::of_plan(&self.map, &start.edges));
+        match self.has_solution() {
+            true => Box::new(Presolver::new(self.map.clone(), start, seed)),
+            false => Box::new(Presolved::Infeasible),
+        }
+    }
+
+    fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
+        Ok(Arc::new(Plan::open(self.map.clone(), plan)?))
+    }
+
+    fn without_proof(&self, plan: &[u8]) -> Option<Vec<u8>> {
+        let mut plan = Blueprint::decode(plan).ok()?;
+        plan.bound.record.take()?;
+        plan.encode().ok()
+    }
+
+    fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
+        plan::claim(&self.map)
+    }
+}

@@ -1,0 +1,91 @@
+//! Capacities, and exchanges that may stay closed. No cable may use the drops of one that does.
+
+use crate::ImportError;
+use crate::error::quote;
+use crate::hashing::HashMap;
+use crate::model::draft::Draft;
+use crate::model::legend::{Entry, Stretch};
+use crate::model::terms::Terms;
+use crate::price::role::Role;
+use crate::read::site::{Demand, Site};
+
+pub const NOTE: &str = "Exchanges that may serve no more premises than their capacity, and share no cable";
+
+/// Returns its note, if any exchange has a capacity. It fails if those are too few.
+pub fn impose(draft: &mut Draft) -> Result<Option<String>, ImportError> {
+    let has_terms = |site: &Site| site.is_source && (site.capacity.is_some() || site.gate.is_some());
+    if draft.legend.iter().filter_map(Entry::site).any(has_terms) {
+        draft.terms = of_sites(draft)?;
+    }
+    keep_what_holds(draft);
+    let Some(section) = draft.terms.section(&draft.demands).filter(|own| !own.capacities.is_empty()) else {
+        return Ok(None);
+    };
+    let edges = draft.edges.iter().map(|edge| edge.ends.map(|end| end as u32));
+    let roots = Vec::from_iter(draft.those(&Demand::Root).map(|root| root as u32));
+    let required = draft.those(&Demand::Required).map(|site| site as u32).chain(roots.iter().copied());
+    let sites = draft.legend.iter().filter_map(Entry::site);
+    let plots = HashMap::from_iter(sites.filter_map(|site| Some((site.gate? - 1, site.vertex? - 1))));
+    let names = |vertices: &[u32]| {
+        draft.names(&Vec::from_iter(vertices.iter().map(|own| *plots.get(own).unwrap_or(own) as usize)))
+    };
+    match section.shortfalls((draft.positions.len(), edges), &roots, required).first() {
+        Some(shortfall) => Err(ImportError(shortfall.in_words(names))),
+        None => Ok(Some(format!("{NOTE}: {}.", section.capacities.len()))),
+    }
+}
+
+fn of_sites(draft: &Draft) -> Result<Terms, ImportError> {
+    let (mut terms, mut exchanges, mut grounds) = (Terms::default(), HashMap::default(), HashMap::default());
+    let own = |number: u32| number as usize - 1;
+    for site in draft.legend.iter().filter_map(Entry::site) {
+        let Some(vertex) = site.vertex.map(own) else { continue };
+        let count = terms.premises.entry(vertex).or_default();
+        *count = count.saturating_add(site.premises());
+        let other = site.is_source.then(|| exchanges.insert(vertex, site)).flatten();
+        if let Some(other) = other.filter(|other| other.capacity.or(site.capacity).is_some()) {
+            let [one, other] = [other, site].map(|own| quote(&own.id));
+            return Err(ImportError(format!(
+                "the exchanges {one} and {other} stand at one place; make them one, with both their capacities"
+            )));
+        }
+        let gate = site.gate.map(own).filter(|_| !site.is_required);
+        terms
+            .capacities
+            .extend(site.capacity.filter(|_| site.is_source).map(|most| (gate.unwrap_or(vertex), most)));
+        terms.gates.extend(gate);
+        grounds.extend(gate.map(|gate| (vertex, gate)));
+    }
+    // A drop is cut where it comes within reach of a site.
+    for entry in draft.legend.iter().take_while(|_| !grounds.is_empty()).collect::<Vec<_>>() {
+        let Entry::Stretch(Stretch((first, count), Role::Drop, ..)) = entry else { continue };
+        let edges = draft.edges.get(first.saturating_sub(1)..).and_then(|rest| rest.get(..*count));
+        for pair in edges.unwrap_or_default().windows(2).filter(|pair| pair[0].ends[1] == pair[1].ends[0]) {
+            if let Some(&gate) = grounds.get(&pair[0].ends[0]) {
+                grounds.insert(pair[0].ends[1], gate);
+                terms.yards.insert(pair[0].ends[1], gate);
+            }
+        }
+    }
+    Ok(terms)
+}
+
+/// A variant may have made an exchange a site, or forced its drop. Candidates that all have one bare drop need no rule.
+fn keep_what_holds(Draft { terms, demands, edges, .. }: &mut Draft) {
+    let is_root = |vertex: &usize| demands.get(vertex) == Some(&Demand::Root);
+    terms.capacities.retain(|root, _| is_root(root));
+    if terms.gates.is_empty() {
+        return;
+    }
+    let arcs = || edges.iter().flat_map(|edge| [edge.ends, [edge.ends[1], edge.ends[0]]]);
+    let plots = arcs()
+        .filter(|[gate, plot]| terms.gates.contains(gate) && is_root(gate) && !demands.contains_key(plot));
+    let plots = HashMap::from_iter(plots.map(|[gate, plot]| (plot, gate)));
+    terms.gates = plots.values().copied().collect();
+    terms.yards.retain(|yard, gate| !demands.contains_key(yard) && terms.gates.contains(gate));
+    let mut degrees = HashMap::<_, u32>::default();
+    arcs().filter(|arc| plots.contains_key(&arc[0])).for_each(|arc| *degrees.entry(arc[0]).or_default() += 1);
+    if terms.capacities.is_empty() && terms.yards.is_empty() && degrees.values().all(|&own| own <= 2) {
+        terms.gates.clear();
+    }
+}
