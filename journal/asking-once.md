@@ -35,6 +35,7 @@ These were weighed against the reproducers and the tests, and were not built, un
 - **Numbers are measurements.** Most national schemas code their kinds as integers. Only fractions, many different values, or one of a few English headings make a measurement. A small file with `wohnungen` is asked about needlessly.
 - **A heading that ends in `id` holds ids.** `type_id` does not. Its values must all differ, and be longer than a code or count the rows.
 - **Dates are measurements.** G-NAF's `DATE_RETIRED` and INSPIRE's `endLifespanVersion` say what they say by being filled in. So a date is counted as past or to come, and a column of dates with blanks has kinds.
+- **Only a heading with `year` has years.** An outside test of 52 files found `PLANJAAR` and `Q3 2034`, with over 64 values, and free cable. So a column whose values all hold a year is asked about if one is to come.
 - **Any `highway` shows OpenStreetMap.** A planner's own layer with `highway` and `vaihe` would pass unasked. It takes an id, or a second tag that only OpenStreetMap has. osmium writes no ids, but any real extract has such tags.
 - **`type=way` shows OpenStreetMap.** This was built, and the property test of respelt files found within seconds that it freed planned cable under `stat`.
 - **Ask about every tariff with a value that no line has.** A sheet with a row for each class in each kind of ground would be asked about on any map without rock. There every line has a row that names its own ground, so the unused row can have been meant for none of them. That is the rule.

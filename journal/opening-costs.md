@@ -5,35 +5,42 @@
 Exchanges were free, so a plan used every one that saved a metre of cable. On Prince Edward Island they served from 61 to 18,268 premises, and one plan opened an exchange for five.
 A planner who has a list of candidate plots needs the solver to choose.
 
-## The design
+## The gate
 
-A candidate's root is a vertex of its own, its *gate*, and one edge from there to the candidate bears the `opening_cost` (`maps/src/model/openings.rs`). The instance is then an ordinary one.
-The solver, the checker, the formats and the fleet know nothing of it, so the choice is proved as any plan is. A `required` candidate stays a root, and its gate is a terminal. Any other has only its shortest drop.
-
+A candidate's root is a vertex of its own, its *gate*, and one edge from there to its *plot* bears the `opening_cost` (`maps/src/model/openings.rs`). A `required` candidate stays a root, and its gate is a terminal.
 A plan takes the gates' edges out before it draws anything, and treats the cost as the exchange's fee. So the bill, the shares, the phases, `compare` and `curve` all count it by the code that they had for connections.
-The test holds 25 random streets against a plan for each set of their candidates.
 
-## What lost
+With one drop that is an ordinary instance. With two, a closed candidate is [a way through its plot](bugs/a-closed-exchange-lends-its-drops.md).
 
-| Option | Why not |
+## No gadget closes that way
+
+We looked for one of edges, prizes and groups, since the solver and the checker would then need no change. There is none once the opening costs more than the drops.
+
+Take drops of no length to roads *a* and *b*, and an opening of *F*. The gadget's best tree for feeding both costs *F* more than its best for feeding neither, and has three arms from one fork: to the root, to *a* and to *b*.
+Without the arm to *b* it feeds *a*, which must still cost *F*, so that arm saves nothing when it goes. Nor does the arm to *a*. Without the arm to the root it leads from *a* to *b*, which must cost *F* too.
+So no arm saves anything by itself, yet all three together save *F*. Edges add up, and prizes and groups are only lost *faster* when more arms go. That is a contradiction.
+
+## The rule is in the file, and has a price
+
+The file says that a plan touches a plot only if it has its gate's edge. `crates/exchanges` keeps that by [Lagrangian relaxation](capacities.md).
+
+1. The plain solver runs with no rule. If no cable crosses a closed plot, that is the optimum.
+2. Otherwise the edge by which it leaves the plot gets a *surcharge*, and the gate's edge as much less. A candidate that opens and uses that edge pays the same in all, so the bound stays valid, and the shortcut no longer pays.
+3. If a candidate is so close to opening that no surcharge settles it, the search branches on it.
+
+With a reach, a drop is cut where it passes other sites. Those vertices are *yards*, under the same rule. With a longest route `rules` works on arcs, and simply has none into a plot from outside.
+
+| Option | Result |
 |---|---|
-| The cost on each of the exchange's drops, as a site's fee is | An exchange that uses two drops would pay twice |
-| Several drops for a candidate | Built first. Two drops of a closed one were [a way through its plot](bugs/a-closed-exchange-lends-its-drops.md). To stop that needs an arc with a direction: with edges of cost *a* from the gate and *b* to each road, one drop and two must both cost the opening, so *b* is 0 |
-| The opening as a cable of no length | Every sum would have come for free, but a line of no length is invalid in a GIS |
+| Only the shortest drop (dd038835) | Small towns 2.5% too dear at the median, and 20% at worst |
+| The cost on each drop, as a site's fee is | Two drops pay twice |
+| One surcharge on all of a candidate's drops, and on every closed candidate at once. Built first | A candidate that opens without some drop is undercharged by it, and opens for that. Lauf with 12 candidates at 3,000 went back and forth for seven solves, and then branched: 11 s |
+| Arcs in the plain solver | Not tried. Every reduction is undirected |
+| All such files to `rules` | Not tried. It has no reductions, and takes 20 s where the plain solver takes one |
+| The opening as a cable of no length | A line of no length is invalid in a GIS |
 
 ## What it does not do
 
-Single runs on two cores of a busy machine, with the profile `quick`:
-
-| Map | Result |
-|---|---|
-| 600 invented premises, 3 candidates | Proved in 0.06 s. One opens |
-| The same, with a longest route of 1,300 m | **4.4% open after 55 s.** The bound never left the plain optimum |
-| 100,000 invented premises, 86 candidates at 150,000 | 5 open. Within 0.001% at 70 s, and not proved at 90 s. With their 46 exchanges free, such premises are proved in 31 s |
-
-**A wrong guess:** that a longest route would simply work beside it. The plan is right and keeps the rule, but it is not proved. The cause was not looked for. Likely the route cuts are met by opening a fraction of each candidate, so branching on the gates first is the thing to try.
-
-It is refused with `protect`, where a gate's edge would pass for a trench, and between towns, whose import has no gates yet.
-
-An exchange's `capacity` is refused too, by name. A prototype lowered each opening price by μ, added kμ for the k = ⌈premises / capacity⌉ that must open, and annealed for the plan.
-It left 0.08% on Lauf, 0.16% on Prince Edward Island, and 0.5% with no spare capacity. To ship it, the file format and the checker need loads, and the search a second kind of solution.
+- With a longest route the bound is poor: 600 invented premises with 3 candidates and 1,300 m were 4.4% open after 55 s. Likely the route cuts are met by opening a fraction of each candidate.
+- The plain solver runs within one machine's presolve, so a fleet shares only the branches.
+- It is refused with `protect`, where a gate's edge would pass for a trench, and between towns.

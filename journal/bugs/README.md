@@ -45,6 +45,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A decimal comma made two targets](a-decimal-comma-made-two-targets.md) | Fixed |
 | [An edge that was deleted by hand shifted the whole map](a-deleted-edge-shifted-the-map.md) | Fixed |
 | [AddressBase's historical addresses were served](a-demolished-house-was-served.md) | Fixed |
+| [Cable whose `source` is a design was taken as built](a-design-was-taken-as-built.md) | Fixed |
 | [A drop was dug through a neighbour's house](a-drop-is-dug-through-a-neighbours-house.md) | Fixed |
 | [A drop missed a narrow gap between areas to avoid](a-drop-misses-a-narrow-gap.md) | Fixed |
 | [With a reach, `--transit` and no exchange, a plan could lie in a field and meet no road](a-drop-through-a-site-met-no-road.md) | Fixed |
@@ -54,6 +55,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A forced route was paid for beside its built cable](a-forced-route-left-its-built-cable.md) | Fixed |
 | [A plan for one site forgot that site's built drop](a-free-dead-end-hid-a-plans-only-drop.md) | Fixed |
 | [A gnomonic system had two meanings](a-gnomonic-system-had-two-meanings.md) | Fixed |
+| [`Opening Cost` was not read as `opening_cost`](a-heading-in-words-was-not-read.md) | Fixed |
 | [A tariff that a row above hid was only warned of](a-hidden-tariff-was-only-warned-of.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
 | [Beside a huge prize, `--round auto` left a plan no digits](a-huge-prize-takes-the-digits-of-a-plan.md) | Fixed |

@@ -7,8 +7,9 @@ use std::fs;
 use std::path::Path;
 use steiner::{Assurance, Ruled, Settings};
 
+/// A node that is certified is solved to the end, however long that takes.
 fn instance(folder: &Path) -> Instance {
-    let settings = Settings::default().with_assurance(Assurance::Verify);
+    let settings = Settings::default().with_assurance(Assurance::Certify);
     Instance::new(
         steiner::Instance::parse(&fs::read(folder.join("map.stp")).unwrap(), settings).unwrap().into(),
     )
@@ -41,14 +42,11 @@ fn stored_plans_open_and_mean_what_they_did() {
     if std::env::var_os("GRIDWISE_RECORD_FORMATS").is_some() {
         fs::create_dir_all(&folder).unwrap();
         let is_rich = |text: &String| text.matches("\nO ").count() > 1 && text.matches("\nC ").count() > 2;
-        fs::write(
-            folder.join("map.stp"),
-            (0..).map(|seed| Map::random(seed, 16, 14).text()).find(is_rich).unwrap(),
-        )
-        .unwrap();
-        let Ok(Presolved::Plan(plan)) = instance(&folder).presolve(1, 0, &mut Cheapest::default()) else {
-            panic!("no plan")
-        };
+        let plan = (0..).map(|seed| Map::random(seed, 16, 14).text()).filter(is_rich).find_map(|text| {
+            fs::write(folder.join("map.stp"), text).unwrap();
+            instance(&folder).presolve(1, 0, &mut Cheapest::default()).ok()
+        });
+        let Some(Presolved::Plan(plan)) = plan else { panic!("no plan") };
         fs::write(folder.join("plan"), plan).unwrap();
         fs::write(folder.join("meaning.txt"), meaning(&folder)).unwrap();
     }

@@ -104,7 +104,7 @@ fn readings(text: &str) -> Option<Vec<Reading>> {
     Some(match (&Vec::from_iter(runs(|own| own.is_ascii_digit()))[..], named) {
         (&[own] | &[own, "0"], None) if own.len() == 4 => vec![(year(own)?, None, None)],
         // ArcGIS counts milliseconds.
-        (&[own], None) if matches!(own.len(), 12 | 13) && own.ends_with("000") => {
+        (&[own] | &[own, "0"], None) if matches!(own.len(), 12 | 13) && own.ends_with("000") => {
             let date = OffsetDateTime::from_unix_timestamp(own.parse::<i64>().ok()? / 1000).ok()?;
             vec![(date.year(), Some(date.month().into()), Some(date.day()))]
         }

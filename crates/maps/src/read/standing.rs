@@ -9,9 +9,6 @@ use crate::error::quote;
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
 
-const ROW_FOR_ROW: &str =
-    "it is taken row for row, as your own list. To leave rows out by a column, give --serve HEADING!=VALUE";
-
 #[derive(Default)]
 pub struct Standing {
     /// The rows that are left out, by what they are.
@@ -37,7 +34,7 @@ impl Standing {
                 ..Self::default()
             });
         } else if !is_answered && table.is_sheet() && !has_status && !may_be_published() {
-            table.account.say(ROW_FOR_ROW);
+            say_row_for_row(table);
             return Ok(Self::default());
         }
         let is_bound = |heading: &str, _: &str| table.binds(heading);
@@ -49,7 +46,7 @@ impl Standing {
         let fields = |row: &Row| Some(table.fields(row)).filter(|own| !is_of_plan(own));
         let sieve = Sieve::new(&table.rows, fields, |_| None, setting, budget)?;
         if table.is_sheet() && sieve.schema.is_none() && sieve.is_idle() {
-            table.account.say(ROW_FOR_ROW);
+            say_row_for_row(table);
         }
         let mut left = IndexMap::<_, Vec<_>>::new();
         let rows = if sieve.is_idle() { &[] } else { &table.rows[..] };
@@ -64,5 +61,12 @@ impl Standing {
             left.entry(what).or_default().push(row);
         }
         Ok(Self { left, headings: sieve.read_headings().map(str::to_owned).collect() })
+    }
+}
+
+/// A column that nothing reads may be one that marks a register's demolished houses.
+fn say_row_for_row(table: &Table) {
+    if (0..table.headings.len()).any(|place| !table.is_bound(place)) {
+        table.account.say("it is taken row for row, as your own list. To leave rows out by a column, give --serve HEADING!=VALUE");
     }
 }

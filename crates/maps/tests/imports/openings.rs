@@ -48,6 +48,7 @@ fn an_exchange_opens_only_if_that_pays() {
     one.assert_costs(950.0);
     assert_eq!([&site(&one, "e")["status"], &site(&one, "b")["exchange"]], ["does_not_pay", "w"]);
     assert!(one.atlas.plan(&one.answer).bill.tally().starts_with("2 of 2 sites served from 1 exchange."));
+    street(json!({"Opening Cost": 50}), json!({"Opening Cost": 800})).plan().assert_costs(950.0);
     street(json!({}), json!({"opening_cost": 800, "required": 1})).plan().assert_costs(1000.0);
     Town { max_route: Some(500.0), ..costing(50.0, 800.0) }.plan().assert_costs(1050.0);
 }

@@ -55,6 +55,17 @@ fn a_status_that_is_not_understood_is_refused() {
 }
 
 #[test]
+fn a_date_is_found_by_its_form_under_any_heading() {
+    let quarters = |last: i32| {
+        let years = (1950..2020).chain([2019, last]);
+        cables(&Vec::from_iter(years.map(|year| json!({"rfs": format!("Q3 {year}")}))))
+    };
+    assert_refused(quarters(2099), ASKED);
+    quarters(2019).plan().assert_costs(0.0);
+    assert_refused(road(json!({"RETIREDATE": 1_420_070_400_000.0})), "(past date)");
+}
+
+#[test]
 fn two_statuses_that_disagree_are_refused() {
     assert_refused(
         cables(&[json!({"status": "operational", "maintenance_status": "planned"})]),

@@ -127,8 +127,11 @@ impl Solved {
     }
 
     pub fn in_detail(file: String, detail: Detail) -> Self {
-        let assurance =
-            if file.contains("\nSECTION Routes\n") { Assurance::Verify } else { Assurance::Plain };
+        let assurance = if file.contains("\nSECTION Routes\n") || file.contains("\nSECTION Exchanges\n") {
+            Assurance::Verify
+        } else {
+            Assurance::Plain
+        };
         let instance = Arc::new(
             Instance::parse(file.as_bytes(), Settings::default().with_assurance(assurance)).unwrap(),
         );

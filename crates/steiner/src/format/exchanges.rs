@@ -107,7 +107,7 @@ impl ExchangesSection {
     /// Of a file that has no lines, and no capacities. Each gate and each yard comes with its gate, and they count from 0.
     pub fn of(grounds: impl Iterator<Item = [Vertex; 2]>) -> Option<Self> {
         let line = |[own, gate]: [Vertex; 2]| (u64::from(own) + 1, 0, gate.saturating_add(1));
-        let (gates, yards): (Vec<_>, Vec<_>) = grounds.map(line).partition(|own| own.0 == own.2.into());
+        let (gates, yards): (Vec<_>, Vec<_>) = grounds.map(line).partition(|own| own.0 == u64::from(own.2));
         (gates.len() + yards.len() > 0)
             .then(|| Self { line: 0, lists: [Vec::new(), Vec::new(), yards, gates] })
     }

@@ -27,6 +27,7 @@ const LONGEST_KIND: usize = 200;
 const DIGITS_OF_AN_ID: usize = 10;
 /// Any less stands for no year.
 const FIRST_YEAR: f64 = 1000.0;
+const YEARS: std::ops::Range<i32> = 1800..2100;
 const FEATURES_AT_ONCE: usize = 4096;
 const BYTES_PER_VALUE: usize = 150;
 
@@ -63,6 +64,12 @@ pub fn with_folders(fields: Fields, folders: &[String], asked: Option<&str>) -> 
     let within = &folders[chosen.map_or(0, |place| place + 1)..];
     let is_free = !within.is_empty() && fields.text(&[FOLDER]).is_none();
     fields.with(FOLDER, is_free.then(|| within.join(";")))
+}
+
+/// Its one number of four digits, if that could be a year.
+fn year_in(text: &str) -> Option<i32> {
+    let mut runs = text.split(|letter: char| !letter.is_ascii_digit()).filter(|run| run.len() == 4);
+    runs.next().filter(|_| runs.next().is_none())?.parse().ok().filter(|own| YEARS.contains(own))
 }
 
 impl Census {
@@ -178,8 +185,13 @@ impl Values {
         let is_numbering = count > 2 && self.all().zip(1..).all(|(own, row)| number(own) == Some(row.into()));
         let is_called_id = words().next_back() == Some("id")
             && (is_numbering || self.all().all(|own| own.len() > 2 && digits(own) > 0));
-        let is_id = is_unique && (is_called_id || self.all().all(|own| digits(own) >= DIGITS_OF_AN_ID));
+        let is_long = self.filled == features && self.all().all(|own| digits(own) >= DIGITS_OF_AN_ID);
+        let is_id = is_unique && (is_called_id || is_long);
+        // Such as `2034` or `Q3 2034`, under any heading.
+        let years: Option<Vec<_>> = self.all().map(year_in).collect();
+        let has_year_to_come = years.is_some_and(|all| all.into_iter().any(|own| own > today.year()));
         let is_few = count <= FEW
+            || (has_year_to_come && !is_unique)
             || (count <= SOME && (2 * count <= self.filled || self.all().all(|own| digits(own) == 0)))
             || (!self.has_more && FEATURES_PER_KIND * count <= self.filled);
         is_few && !is_measure && !is_id && !self.all().all(|own| own == LONG_TEXT)

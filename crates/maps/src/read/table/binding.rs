@@ -8,6 +8,7 @@ use crate::error::{first_few, quote};
 use crate::hashing::HashSet;
 use crate::read::sheet::columns::*;
 use crate::read::sheet::{Expected, is_amount};
+use crate::read::word::bare;
 
 /// Two columns may hold one place, rounded differently. In degrees this is a metre.
 const SAME_NUMBER: f64 = 1e-5;
@@ -30,6 +31,11 @@ pub fn headings(Expected { form, renames }: Expected, column: Column) -> Vec<Str
             column.iter().filter(|heading| !is_taken(heading)).map(ToString::to_string).collect()
         }
     }
+}
+
+/// As `Opening Cost` is `opening_cost`.
+pub fn is_respelt(heading: &str, own: &str) -> bool {
+    heading.contains('_') && own.bytes().next() == heading.bytes().next() && bare(own) == bare(heading)
 }
 
 fn number(text: &str) -> Option<f64> {
@@ -83,7 +89,10 @@ impl Table<'_> {
     fn candidates(&self, expected: Expected, column: Column) -> Vec<usize> {
         let mut places = Vec::new();
         for heading in headings(expected, column) {
-            places.extend(self.headings.iter().position(|own| *own == heading));
+            // An id stays the one that earlier plans have.
+            let is_free = ![ID, TOWN_ID, NAME].contains(&column);
+            let respelt = || self.headings.iter().position(|own| is_free && is_respelt(&heading, own));
+            places.extend(self.headings.iter().position(|own| *own == heading).or_else(respelt));
         }
         let repeats = |place: usize| {
             let mut seen = HashSet::default();

@@ -31,13 +31,12 @@ pub fn fill(
     for fields in features.iter().map(|feature| feature.attributes.fields()) {
         for name in fields.unparsed().map(|(name, _)| name.trim().to_lowercase()) {
             // The others are named as a sheet's are, in case one is misspelt.
-            let is_wanted = wanted.contains(&name);
+            if table.headings.contains(&name) || table.other_headings.contains(&name) {
+                continue;
+            }
+            let is_wanted = wanted.iter().any(|own| *own == name || binding::is_respelt(own, &name));
             let list = if is_wanted { &mut table.headings } else { &mut table.other_headings };
-            if (is_wanted || !is_osm)
-                && list.len() < MOST_OTHERS
-                && !list.contains(&name)
-                && fields.text(&[&name]).is_some()
-            {
+            if (is_wanted || !is_osm) && list.len() < MOST_OTHERS && fields.text(&[&name]).is_some() {
                 list.push(name);
             }
         }
