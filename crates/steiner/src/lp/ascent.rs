@@ -8,7 +8,7 @@ use crate::bound::dual_ascent::noted_dual_ascent;
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::{Edge, Graph, Role, Vertex};
-use crate::tuning::{FIRST_CUT_GRAIN, WARM_CUTS_MOST_ARCS};
+use crate::tuning::{FIRST_CUT_GRAIN, GAPS_WIDEST_SITE, STREETS_FIRST_DUAL, WARM_CUTS_MOST_ARCS};
 use search::Cost;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -88,6 +88,42 @@ pub fn cuts_round_sites(graph: &Graph, digraph: &Digraph, effort: &mut Effort) -
         }
     }
     levels.rows
+}
+
+/// For each site, the cuts round it and the feet of its cheapest drop, of its two cheapest, and so on. They are most of
+/// what an ascent would find, at next to no cost.
+pub(super) fn cuts_round_drops(digraph: &Digraph) -> Vec<Row> {
+    let streets =
+        digraph.vertices().filter(|&head| !digraph.is_leaf(head)).flat_map(|head| digraph.incoming(head));
+    let mut costs = Vec::from_iter(streets.map(|way| digraph.costs[way.1 as usize / 2]).chain([1]));
+    let middle = costs.len() / 2;
+    let typical = STREETS_FIRST_DUAL * *costs.select_nth_unstable(middle).1 as f64;
+    let (mut rows, mut drops) = (vec![], vec![]);
+    for &sink in &digraph.sinks {
+        drops.clear();
+        drops.extend(digraph.incoming(sink).map(|(tail, arc)| (digraph.costs[arc as usize / 2], tail, arc)));
+        drops.sort_unstable();
+        if !digraph.is_leaf(sink)
+            || drops.len() > GAPS_WIDEST_SITE
+            || drops.first().is_some_and(|it| it.0 > 0)
+        {
+            rows.push(Row::new(Kind::Cut(sink), drops.iter().map(|drop| drop.2), []));
+            continue;
+        }
+        for (near, far) in (1..=drops.len()).map(|count| drops.split_at(count)) {
+            let (cost, foot, _) = near[near.len() - 1];
+            let rise = far.first().map_or(f64::INFINITY, |next| (next.0 - cost) as f64);
+            if foot == digraph.root {
+                break;
+            } else if rise > 0.0 {
+                let ways = near.iter().flat_map(|drop| digraph.incoming(drop.1));
+                let ways = ways.filter(|way| near.iter().all(|drop| drop.1 != way.0)).map(|way| way.1);
+                let arcs = ways.chain(far.iter().map(|drop| drop.2));
+                rows.push(Row::new(Kind::Cut(sink), arcs, []).with_dual(rise.min(typical)));
+            }
+        }
+    }
+    rows
 }
 
 /// An ascent has a cut for each point that it passes. Along a chain the last implies the others, and takes their duals.

@@ -67,6 +67,16 @@ impl Sketch {
     }
 }
 
+impl Variable {
+    /// A hash of the large ones that do not cancel, and about what the small ones add up to.
+    pub fn name_of_sum(variables: impl Iterator<Item = Self>) -> (u64, f32) {
+        variables.fold((0, 0.0), |(name, value), variable| match variable {
+            Self::Large(large) => (name ^ mix(u64::from(large) + 1), value),
+            Self::Small(sketch) => (name, value + PARITY_BIT_VALUE * sketch.bits() as f32),
+        })
+    }
+}
+
 impl System {
     pub fn variable(&mut self, value: f32) -> Variable {
         if value >= PARITY_LEAST_ELIMINATED {

@@ -6,16 +6,18 @@
 
 use super::digraph::Arc;
 use super::evening::Evening;
-use super::parity::System;
+use super::parity::{System, Variable};
 use super::pools::Pools;
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::tuning::{
     ZERO_HALF_EXTRA_SLACK, ZERO_HALF_LEAST_VIOLATION, ZERO_HALF_MOST_SLACK, ZERO_HALF_NEGLIGIBLE,
-    ZERO_HALF_PASSES,
+    ZERO_HALF_PASSES, ZERO_HALF_TWIN_SLACK, ZERO_HALF_VARIANTS,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
+use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
 use std::num::NonZeroU32;
 
 /// Violated cuts that follow from `rows`, and so hold wherever they do. They list about `most_arcs` in all.
@@ -27,12 +29,18 @@ pub(super) fn violated_cuts(
     effort: &mut Effort,
 ) -> Vec<Row> {
     let (system, rows) = equations(rows, values, pools, effort);
-    let passes = (0..ZERO_HALF_PASSES).map(|_| Pcg64Mcg::from_rng(random));
+    let passes = (0..(effort.threads() / 2).clamp(ZERO_HALF_PASSES[0], ZERO_HALF_PASSES[1]))
+        .map(|_| Pcg64Mcg::from_rng(random));
     let found = effort.share(passes, |mut random, effort| {
         let mut cuts = vec![];
-        for parts in system.odd_sums(&mut random, effort) {
-            effort.spend(parts.iter().map(|&row| 30 * rows[row].arcs().len() as u64).sum());
-            let parts = || parts.iter().map(|&row| rows[row]);
+        let sums = system.odd_sums(&mut random, effort);
+        let variants =
+            |sum: &[usize]| if sum.iter().any(|&at| rows[at].len() > 1) { ZERO_HALF_VARIANTS } else { 1 };
+        for sum in sums.iter().flat_map(|sum| std::iter::repeat_n(sum, variants(sum))) {
+            let parts =
+                Vec::from_iter(sum.iter().map(|&at| rows[at][random.random_range(0..rows[at].len())].row));
+            effort.spend(parts.iter().map(|row| 30 * row.arcs().len() as u64).sum());
+            let parts = || parts.iter().copied();
             let evening = evening.map_or_else(Vec::new, |evening| evening.rows(odd_arcs(parts())));
             let mut cut = halve(parts().chain(&evening), values);
             let violation = -cut.slack(values);
@@ -54,16 +62,25 @@ pub(super) fn violated_cuts(
     cuts.into_iter().map(|(_, cut)| cut).take_while(fits).collect()
 }
 
-/// One for each nearly tight row that has a fractional arc, and those rows. An arc's variable is its value, or one
+struct Equation<'a> {
+    /// Those with the same large variables and parity are twins. The lightest stands for all in the elimination.
+    name: u64,
+    weight: f32,
+    slack: f32,
+    is_odd: bool,
+    row: &'a Row,
+}
+
+/// One for each set of nearly tight twins that have a fractional arc, and those sets. An arc's variable is its value, or one
 /// less its value if that is smaller.
 fn equations<'a>(
     rows: &[&'a Row],
     values: &[f64],
     pools: &Pools,
     effort: &mut Effort,
-) -> (System, Vec<&'a Row>) {
+) -> (System, Vec<SmallVec<[Equation<'a>; 2]>>) {
     effort.spend(rows.iter().map(|row| 20 + 4 * row.arcs().len() as u64).sum());
-    let (mut system, mut variables, mut taken) = (System::default(), vec![], vec![]);
+    let (mut system, mut variables) = (System::default(), vec![]);
     let slot = |(arc, &value): (u32, &f64)| {
         let distance = value.min(1.0 - value) as f32;
         (distance > ZERO_HALF_NEGLIGIBLE && pools.first(arc) == arc).then(|| {
@@ -73,18 +90,41 @@ fn equations<'a>(
     };
     let mut slots: Vec<_> = (0..).zip(values).map(slot).collect();
     (0..slots.len()).for_each(|arc| slots[arc] = slots[pools.first(arc as u32) as usize]);
-    for &row in rows.iter().filter(|row| row.arcs().iter().any(|&arc| slots[arc as usize].is_some())) {
-        let slack = row.slack(values).max(0.0) as f32;
-        if slack < ZERO_HALF_MOST_SLACK {
-            let slack = system.variable(slack + ZERO_HALF_EXTRA_SLACK);
-            let arcs =
-                row.arcs().iter().filter_map(|&arc| Some(variables[slots[arc as usize]?.get() as usize - 1]));
-            let high = row.arcs().iter().filter(|&&arc| is_high(values[arc as usize])).count();
-            system.equation(arcs.chain([slack]), (row.least() + high as i32) % 2 != 0);
-            taken.push(row);
+    let of = |row: &'a Row| {
+        row.arcs().iter().filter_map(|&arc| Some(variables[slots[arc as usize]?.get() as usize - 1]))
+    };
+    let read = |&row: &&'a Row| {
+        let slack = of(row)
+            .next()
+            .map(|_| row.slack(values).max(0.0) as f32)
+            .filter(|&it| it < ZERO_HALF_MOST_SLACK)?;
+        let high = row.arcs().iter().filter(|&&arc| is_high(values[arc as usize])).count();
+        let is_odd = (row.least() + high as i32) % 2 != 0;
+        let (name, small) = Variable::name_of_sum(of(row));
+        Some(Equation { name: name ^ u64::from(is_odd), weight: slack + small, slack, is_odd, row })
+    };
+    let all = effort.share(rows.chunks(effort.stretch(rows.len())), |rows, _| {
+        Vec::from_iter(rows.iter().filter_map(read))
+    });
+    // The sites between two streets all say the same.
+    let (mut kept, mut places) = (Vec::<SmallVec<[Equation; 2]>>::new(), FxHashMap::default());
+    for equation in all.into_iter().flatten() {
+        let place = *places.entry(equation.name).or_insert(kept.len());
+        match kept.get_mut(place) {
+            Some(twins) => twins.push(equation),
+            None => kept.push(smallvec![equation]),
         }
     }
-    (system, taken)
+    for twins in &mut kept {
+        twins.sort_by(|a, b| a.weight.total_cmp(&b.weight));
+        let most = twins[0].weight + ZERO_HALF_TWIN_SLACK;
+        twins.retain(|twin| twin.weight <= most);
+    }
+    for &Equation { slack, is_odd, row, .. } in kept.iter().map(|twins| &twins[0]) {
+        let slack = system.variable(slack + ZERO_HALF_EXTRA_SLACK);
+        system.equation(of(row).chain([slack]), is_odd);
+    }
+    (system, kept)
 }
 
 fn odd_arcs<'a>(rows: impl Iterator<Item = &'a Row>) -> Vec<Arc> {

@@ -58,6 +58,7 @@ pub(crate) const PLACE_HOPS: u32 = 2;
 pub(crate) const PLACE_HOME_CLAIM: f32 = 4.0;
 /// A place whose own rounds leave less than this share of its gap is not yet split. A wider core may be all it needs.
 pub(crate) const PLACE_WELL_SERVED: f64 = 0.3;
+pub(crate) const STREETS_WELL_SERVED: f64 = 0.7;
 /// The duals' share of a place's steps at first, and at least. Values cross a near tie only if that is tiny.
 pub(crate) const PLACE_DUAL_SHARE: f64 = 0.2;
 pub(crate) const PLACE_LEAST_DUAL_SHARE: f64 = 1e-7;
@@ -66,6 +67,8 @@ pub(crate) const PLACE_DUAL_SHARE_RANGE: f64 = 100.0;
 /// The most for that share and for the creep, if the gap is one typical dual. The duals' noise goes with both.
 pub(crate) const PLACE_SCALED_DUAL_SHARE: f64 = 3.0;
 pub(crate) const PLACE_SCALED_CREEP: f64 = 1e-3;
+/// With drops that share starts at this over the number of rows.
+pub(crate) const STREETS_SCALED_DUAL_SHARE: f64 = 60.0;
 /// A larger place is split only once a better tree has been sought there in vain.
 pub(crate) const CASES_MOST_UNRIPE_ROWS: usize = 2000;
 /// With a reach that search costs as much as a split.
@@ -86,7 +89,7 @@ pub(crate) const CASES_TERM_DECAY: f64 = 0.97;
 pub(crate) const CASES_MOST_GROWTH: f64 = 0.5;
 /// After so many visits that gain little, a search is merged with one that stands in its way.
 pub(crate) const CASES_IDLE_VISITS: u32 = 2;
-/// With more threads than their sides, each LP gets several.
+/// For one leaf. With more threads than their sides, each LP gets several.
 pub(crate) const CASES_MOST_TRIES_AT_ONCE: usize = 4;
 /// A visit ends after so many that are not kept.
 pub(crate) const CASES_MOST_FAILURES: u32 = 3;
@@ -95,6 +98,9 @@ pub(crate) const CASES_FEWEST_ROUNDS: [u32; 3] = [2, 3, 4];
 pub(crate) const CASES_MOST_ROUNDS: u32 = 12;
 /// Between those, they stop after one that leaves this share of the LP's own gap.
 pub(crate) const CASES_ROUND_LEAVES: f64 = 0.85;
+/// With drops, cuts go on paying for a long time. A place is split only after so many rounds that together leave this share.
+pub(crate) const STREETS_CUTTING_PATIENCE: u32 = 5;
+pub(crate) const STREETS_CUTTING_LEAVES: f64 = 0.94;
 /// They begin again if a new row of the whole is violated by this.
 pub(crate) const CASES_UPSETTING_VIOLATION: f64 = 0.2;
 /// A search's core grows where a leaf differs from the best tree by this.

@@ -4,6 +4,10 @@
 
 /// The ascent stops early once the cuts hold this many arcs in all.
 pub(crate) const WARM_CUTS_MOST_ARCS: usize = 16 << 20;
+/// A town starts with no ascent from so many threads and edges on. Its first duals are this share of a street's usual edge.
+pub(crate) const STREETS_UNASCENDED_THREADS: usize = 4;
+pub(crate) const STREETS_UNASCENDED_EDGES: usize = if cfg!(test) { 200 } else { 30_000 };
+pub(crate) const STREETS_FIRST_DUAL: f64 = 0.6;
 /// The most rounds that go into the warm start.
 pub(crate) const LP_WARM_ROUNDS: u32 = 40;
 /// A round pauses once its cuts or its steps have taken this many times the turn, on each thread. Few do, since a
@@ -194,7 +198,7 @@ pub(crate) const LEAST_PLEDGE: f64 = 0.05;
 // ---- the cut LP: zero-half cuts
 
 /// Zero-half cuts wait until the creep is below this.
-pub(crate) const ZERO_HALF_CREEP: f64 = 3e-3;
+pub(crate) const ZERO_HALF_CREEP: f64 = 6e-3;
 /// One round adds at most this share of the other rows' size in such cuts.
 pub(crate) const ZERO_HALF_SHARE: f64 = 0.15;
 /// A row about one vertex is offered to them if its slack is below this.
@@ -203,13 +207,16 @@ pub(crate) const ZERO_HALF_TIGHT_SLACK: f64 = 0.3;
 pub(crate) const ZERO_HALF_POOL_WIDTH: f64 = 0.01;
 /// Two odd arcs are rounded together across at most so many junctions.
 pub(crate) const EVENING_MOST_JUNCTIONS: usize = 8;
-/// The elimination is done this often, each time in another order.
-pub(crate) const ZERO_HALF_PASSES: usize = 3;
+/// The elimination is done this often, each time in another order. The second is for many threads.
+pub(crate) const ZERO_HALF_PASSES: [usize; 2] = [3, 8];
 /// An arc this close to 0 or 1 is left out of the elimination.
 pub(crate) const ZERO_HALF_NEGLIGIBLE: f32 = 0.002;
 /// A row with more slack than this is left out. Each other one counts as having a little more, to keep sums short.
 pub(crate) const ZERO_HALF_MOST_SLACK: f32 = 0.3;
 pub(crate) const ZERO_HALF_EXTRA_SLACK: f32 = 0.02;
+/// Of rows that say the same, those within this of the tightest take turns in so many cuts for each odd sum.
+pub(crate) const ZERO_HALF_TWIN_SLACK: f32 = 0.03;
+pub(crate) const ZERO_HALF_VARIANTS: usize = 2;
 /// A cut is kept if it is violated by this much.
 pub(crate) const ZERO_HALF_LEAST_VIOLATION: f64 = 0.05;
 /// Each value is misjudged by a factor of up to this, so that two eliminations differ.
@@ -219,7 +226,7 @@ pub(crate) const PARITY_LEAST_ELIMINATED: f32 = 0.02;
 pub(crate) const PARITY_BIT_VALUE: f32 = 0.01;
 pub(crate) const PARITY_SKETCH_WORDS: usize = 4;
 /// A sum is dropped once it has this many variables and bits.
-pub(crate) const PARITY_LONGEST_SUM: usize = 80;
+pub(crate) const PARITY_LONGEST_SUM: usize = 60;
 /// A sum is wanted if its variables add up to less than this.
 pub(crate) const PARITY_MOST_VALUE: f32 = 0.9;
 /// Sums of much the same equations give much the same cut, so an equation serves in about this many.

@@ -54,9 +54,11 @@ pub(crate) const GAPS_WORK_PER_EDGE: u64 = 60;
 pub(crate) const FUSION_WORK_PER_EDGE: u64 = 40;
 pub(crate) const FUSION_MOST_WORK_PER_EDGE: u64 = 1000;
 
-/// Along streets, samples of the dispute get this share of the LP's work, and end after so many in a row that gain nothing.
-pub(crate) const SAMPLES_SHARE: f64 = 0.3;
-pub(crate) const SAMPLES_MOST_MISSES: u32 = 4;
+/// Along streets, samples of the dispute get this share of the LP's work.
+pub(crate) const SAMPLES_SHARE: f64 = 0.25;
+/// A line of them ends after so many in a row that add nothing, and all end after so many lines that gain nothing.
+pub(crate) const SAMPLES_MOST_MISSES: u32 = 3;
+pub(crate) const SAMPLES_MOST_IDLE_LINES: u32 = 3;
 /// Each misjudges a street by a factor of up to e to this power.
 pub(crate) const SAMPLES_NOISE: f64 = 1.0;
 

@@ -247,7 +247,9 @@ impl BranchAndCut {
             let (Node { relaxation, convergence, work, .. }, before) = (&mut *node, effort.spent());
             // New cuts would only renew the lag of a bound that is about to close the node.
             let is_closing = relaxation.has_long_chains() && relaxation.saddle_value > dearest as f64;
-            relaxation.wants_zero_half = uses_zero_half && convergence.is_slow(dearest) && !is_closing;
+            relaxation.wants_zero_half = uses_zero_half
+                && (convergence.is_slow(dearest) || relaxation.is_along_streets())
+                && !is_closing;
             relaxation.open_to_fleet(graph, self.settings.uses(Technique::Leaves));
             let is_over = effort.to_the_end(|effort| relaxation.go_on(effort));
             *work += effort.spent() - before;

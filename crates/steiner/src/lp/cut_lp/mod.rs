@@ -184,6 +184,10 @@ impl CutLp {
         self.chains.as_ref().is_some_and(|chains| chains.has_taps() && has_points(chains))
     }
 
+    pub fn has_taps(&self) -> bool {
+        self.chains.as_ref().is_some_and(|chains| chains.has_taps())
+    }
+
     pub fn has_long_chains(&self) -> bool {
         self.chains.as_ref().is_some_and(|chains| chains.are_long())
     }

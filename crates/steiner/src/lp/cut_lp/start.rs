@@ -13,7 +13,10 @@ use crate::lp::gradient::Steps;
 use crate::lp::inequalities::Inequalities;
 use crate::lp::row::{Kind, Row, at_plain_junctions};
 use crate::lp::saved::{Pace, Saved};
-use crate::tuning::{COLD_TYPICAL_DUAL, FIRST_CREEP_PER_CUT, JUNCTION_ROW_BYTES_PER_EDGE, MOST_CREEP};
+use crate::tuning::{
+    COLD_TYPICAL_DUAL, FIRST_CREEP_PER_CUT, JUNCTION_ROW_BYTES_PER_EDGE, MOST_CREEP,
+    STREETS_UNASCENDED_EDGES, STREETS_UNASCENDED_THREADS,
+};
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
@@ -32,6 +35,14 @@ fn is_swept(digraph: &Digraph, chains: Option<&Chains>) -> bool {
     digraph.is_swept && chains.is_some_and(|chains| !chains.are_long())
 }
 
+/// An ascent has one thread. In a town it saves a round or two, and takes as long as many threads do for five.
+fn skips_ascent(digraph: &Digraph, chains: Option<&Chains>, effort: &Effort) -> bool {
+    chains.is_some_and(Chains::has_taps)
+        && digraph.root_toll == 0
+        && effort.threads() >= STREETS_UNASCENDED_THREADS
+        && digraph.edge_count() >= STREETS_UNASCENDED_EDGES
+}
+
 impl CutLp {
     /// `feeds` allows [`Kind::Feed`] rows.
     pub fn new(mut digraph: Digraph, feeds: bool, effort: &mut Effort) -> Self {
@@ -43,6 +54,7 @@ impl CutLp {
             _ if is_paid && chains.as_ref().is_some_and(Chains::are_long) => vec![],
             _ if digraph.root_toll == 0 && is_swept(&digraph, chains.as_ref()) => vec![],
             Some(graph) => ascent::cuts_round_sites(graph, &digraph, effort),
+            None if skips_ascent(&digraph, chains.as_ref(), effort) => ascent::cuts_round_drops(&digraph),
             None => ascent::first_cuts(&digraph, effort),
         };
         let rows = match chains.as_ref().filter(|chains| chains.has_taps()) {

@@ -10,7 +10,7 @@ use crate::tuning::WORK_PER_VISIT;
 pub(super) struct Guide<'a> {
     pub relaxation: &'a CutLp,
     pub turn: usize,
-    /// Each street is misjudged by a factor of up to e to this power.
+    /// Each street is misjudged by a factor of up to e to this power. A half-used one then counts as more used, by turns.
     pub noise: f64,
 }
 
@@ -37,7 +37,7 @@ impl Guide<'_> {
                 return 0.01 + idle;
             };
             let draw = (search::mix(u64::from(street) ^ turn as u64) % 1024) as f64 / 512.0 - 1.0;
-            (0.01 + idle * idle) * (noise * draw).exp()
+            (0.01 + idle.powi(1 << ((turn >> 20) % 4))) * (noise * draw).exp()
         };
         let has_leaves = digraph.leaf_count() > 0;
         let tree = shortest_paths::construct(graph, start, |tail, next| {

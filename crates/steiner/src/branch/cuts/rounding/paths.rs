@@ -48,7 +48,7 @@ impl Heuristic for Paths {
         let is_sampled = may_gain && relaxation.is_along_streets();
         if is_sampled && relaxation.shortfall < STREETS_SHORTFALL {
             let work = (SAMPLES_SHARE * earned as f64) as u64;
-            if let Some(tree) = best_of_samples(input, &held.tree(), (self.calls, work), effort) {
+            if let Some(tree) = best_of_samples(input, &held.tree(), (self.calls as u64, work), effort) {
                 held.fuse(graph, tree, effort);
             }
             return;

@@ -4,12 +4,13 @@
 //! leaves, a leaf tries several vertices, and keeps the best.
 
 use super::quota::Quota;
-use super::tips::{Goal, Tip};
+use super::tips::{Goal, State, Tip};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cases::Case;
 use crate::tuning::{
     CASES_MOST_DEPTH, CASES_MOST_FAILURES, CASES_MOST_LEAVES, CASES_MOST_TRIES_AT_ONCE, PLACE_WELL_SERVED,
+    STREETS_WELL_SERVED,
 };
 
 /// How far a visit has come.
@@ -21,6 +22,8 @@ pub(super) struct Deepening {
     /// The work of its splits, and how many of them were in vain.
     spent: u64,
     failures: u32,
+    /// That of taking its old leaves up again, which the next visit would have to repeat.
+    earned: u64,
 }
 
 impl Deepening {
@@ -32,7 +35,11 @@ impl Deepening {
             let before = *self.first_gap.get_or_insert(tip.gap);
             tip.tighten(goal, quota, effort);
             self.has_begun = !tip.is_loose();
-            return tip.is_loose() || tip.gap >= PLACE_WELL_SERVED * before;
+            let is_served = match tip.is_patient() {
+                true => tip.state == State::Lagging || tip.gap < STREETS_WELL_SERVED * before,
+                false => tip.gap < PLACE_WELL_SERVED * before,
+            };
+            return tip.is_loose() || !is_served;
         }
         self.has_begun = true;
         let (room, mut open) = (CASES_MOST_LEAVES.saturating_sub(tips.leaves().len()), vec![]);
@@ -45,18 +52,21 @@ impl Deepening {
         let Some(worst) = open.first().map(|leaf| tip(leaf)) else { return false };
         if worst.is_loose() {
             let loose = open.into_iter().filter(|leaf| tip(leaf).is_loose()).take(effort.threads());
-            effort.share(loose, |leaf, effort| tip_mut(leaf).tighten(goal, quota, effort));
+            let before = effort.spent();
+            let count = effort.share(loose, |leaf, effort| tip_mut(leaf).tighten(goal, quota, effort)).len();
+            self.earned += (effort.spent() - before) / count as u64;
             return true;
         }
-        let tries = (effort.threads() / 2).clamp(1, CASES_MOST_TRIES_AT_ONCE);
+        let tries = (effort.threads() / 2).max(1);
         if worst.trials.is_empty() {
-            if self.spent >= goal.budget
+            if goal.budget == 0
+                || self.spent >= goal.budget + self.earned
                 || self.failures >= CASES_MOST_FAILURES
                 || worst.depth >= CASES_MOST_DEPTH
             {
                 return false;
             }
-            let least = worst.urgency() / 3.0;
+            let least = worst.urgency() / tries.max(3) as f64;
             let is_due =
                 |tip: &Tip| tip.urgency() >= least && tip.gap > goal.much && tip.depth < CASES_MOST_DEPTH;
             open.retain(|leaf| !tip(leaf).is_loose() && is_due(tip(leaf)));
@@ -66,8 +76,9 @@ impl Deepening {
             }
         }
         let before = effort.spent();
-        effort.share(loose_sides(&mut open), |side, effort| side.tighten(goal, quota, effort));
-        self.spent += (effort.spent() - before) / tries as u64;
+        let sides =
+            effort.share(loose_sides(&mut open), |side, effort| side.tighten(goal, quota, effort)).len();
+        self.spent += (effort.spent() - before) / sides.div_ceil(2).max(1) as u64;
         if loose_sides(&mut open).is_empty() {
             let has_split = Vec::from_iter(open.into_iter().map(|leaf| split(leaf, goal)));
             self.failures += u32::from(!has_split[0]);
@@ -80,7 +91,9 @@ impl Deepening {
 fn begin_trials(leaves: &mut [&mut Case<Tip>], tries: usize, effort: &mut Effort) -> bool {
     let count = leaves.len();
     let candidates = effort.share(leaves.iter().enumerate(), |(index, leaf), _| {
-        let vertices = tip(leaf).relaxation.most_at_stake(&tip(leaf).tried, (tries - index).div_ceil(count));
+        let vertices = tip(leaf)
+            .relaxation
+            .most_at_stake(&tip(leaf).tried, (tries - index).div_ceil(count).min(CASES_MOST_TRIES_AT_ONCE));
         Vec::from_iter(vertices.into_iter().map(|vertex| (index, vertex)))
     });
     if candidates.first().is_none_or(Vec::is_empty) {

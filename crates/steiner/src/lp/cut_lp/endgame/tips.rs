@@ -8,6 +8,7 @@ use crate::lp::place::for_each_chain;
 use crate::tuning::{
     CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_ROUNDS, CASES_ROUND_LEAVES, LEAST_CREEP,
     LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE,
+    STREETS_CUTTING_LEAVES, STREETS_CUTTING_PATIENCE, STREETS_SCALED_DUAL_SHARE,
 };
 use rustc_hash::FxHashSet;
 
@@ -36,6 +37,8 @@ pub(super) struct Rounds {
     /// The least gap so far, and the last round's gap and guess.
     least: f64,
     last: [f64; 2],
+    /// The last round that has gained much, and its guess.
+    mark: (u32, f64),
 }
 
 #[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -69,6 +72,11 @@ impl Tip {
         matches!(self.state, State::Loose(_))
     }
 
+    /// Whether it is a whole place with drops, whose cuts gain more than a split would.
+    pub fn is_patient(&self) -> bool {
+        self.depth == 0 && self.relaxation.has_taps()
+    }
+
     /// It goes by the LP's own gap, once that is known.
     pub fn urgency(&self) -> f64 {
         if self.state == State::Settled { self.guess } else { self.gap }
@@ -98,7 +106,7 @@ impl Tip {
     /// It stays loose if the `quota` is used up first, which is after one round at the soonest.
     pub fn tighten(&mut self, goal: Goal, quota: &Quota, effort: &mut Effort) {
         let State::Loose(fewest) = self.state else { return };
-        let first = Rounds { count: 0, least: self.gap, last: [self.gap, self.guess] };
+        let first = Rounds { count: 0, least: self.gap, last: [self.gap, self.guess], mark: (0, self.guess) };
         let (mut own, mut rounds) =
             self.tightening.take().map_or_else(|| (self.relaxation.clone(), first), |paused| *paused);
         let begun = rounds.count;
@@ -109,11 +117,10 @@ impl Tip {
                 self.tightening = Some((own, rounds).into());
                 return;
             }
-            let (Rounds { count, least, last: [gap, before] }, spent) = (rounds, effort.spent());
+            let (Rounds { count, least, last: [gap, before], .. }, spent) = (rounds, effort.spent());
             let scale = least / own.steps.typical_dual;
             own.creep = (PLACE_SCALED_CREEP * scale).min(own.creep).clamp(LEAST_CREEP, LP_SMALL_CREEP);
-            let most = (PLACE_SCALED_DUAL_SHARE * scale).min(1.0);
-            own.steps.dual_share = own.steps.dual_share.min(most).max(most / PLACE_DUAL_SHARE_RANGE);
+            own.limit_dual_share(scale, count == 0);
             own.wants_zero_half = own.allows_zero_half && before > gap / 10.0;
             own.improve(effort);
             quota.spend(effort.spent() - spent);
@@ -122,13 +129,21 @@ impl Tip {
             own.move_strays();
             let [gap, guess] = own.ledger().gaps();
             let least = least.min(gap);
-            rounds = Rounds { count: count + 1, least, last: [gap, guess] };
+            rounds = Rounds { count: count + 1, least, last: [gap, guess], ..rounds };
             // New cuts first lower a bound.
             if gap <= least.max(1.5 * least) {
                 (self.gap, self.relaxation) = (gap, own.clone());
             }
             self.guess = guess.min(least);
-            if rounds.count >= fewest && guess > least / 2.0 && guess > CASES_ROUND_LEAVES * before {
+            let (patience, leaves) = match self.is_patient() {
+                true => (STREETS_CUTTING_PATIENCE, STREETS_CUTTING_LEAVES),
+                false => (1, CASES_ROUND_LEAVES),
+            };
+            let gains = guess < leaves * rounds.mark.1;
+            if gains || patience == 1 || count == 0 {
+                rounds.mark = (rounds.count - u32::from(!gains), guess);
+            }
+            if rounds.count >= fewest.max(rounds.mark.0 + patience) && guess > least / 2.0 {
                 break State::Settled;
             }
         };
@@ -137,6 +152,19 @@ impl Tip {
 }
 
 impl CutLp {
+    /// The duals' noise goes with their share of the steps, and must stay below a gap of `scale` typical duals.
+    fn limit_dual_share(&mut self, scale: f64, is_first: bool) {
+        let (most, share) = ((PLACE_SCALED_DUAL_SHARE * scale).min(1.0), self.steps.dual_share);
+        // With drops each row adds its own, and a large place would spend ten rounds on cooling down.
+        let cool = if self.has_taps() {
+            (STREETS_SCALED_DUAL_SHARE * scale / self.rows.len() as f64).min(most)
+        } else {
+            most
+        };
+        self.steps.dual_share =
+            share.min(if is_first { cool } else { most }).max(cool / PLACE_DUAL_SHARE_RANGE);
+    }
+
     /// The steps leave alone the chains that are in no row, so each of those goes as far as is cheapest.
     fn move_strays(&mut self) {
         let mut is_held = vec![false; self.values.len()];
