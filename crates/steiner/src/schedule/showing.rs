@@ -90,7 +90,12 @@ impl Showing {
         let dull = CHECK_DULL_GAP * gap.cutoff.saturating_sub(tolls) as f64;
         let is_due = |bound: Cost, work: u64| {
             let seen = |bound: Cost| gap.cutoff.saturating_sub(bound) as f64 + dull;
-            let left = seen(bound) / seen(known).max(1.0);
+            // Beside the race a check holds nobody up.
+            let left = (seen(bound) / seen(known).max(1.0)).powi(if checks_beside(graph.edges().len()) {
+                3
+            } else {
+                1
+            });
             let work = work.max(self.last_work) + CHECK_WORK_PER_EDGE * graph.edges().len() as u64;
             bound > known && self.earned as f64 >= work as f64 * (1.0 + UNPAID_RATIO as f64 * left)
         };

@@ -15,7 +15,7 @@ pub(crate) const ENDGAME_SKIPPED_SHARE: f64 = 0.02;
 /// Of the gap that closes a root. The rest is for rounding.
 pub(crate) const ENDGAME_CLOSED: f64 = 0.85;
 /// Its bound is raised whenever passes have left this share of the last one's gap. A smaller graph is soon closed.
-pub(crate) const ENDGAME_SHOWN_LEAVES: f64 = 0.6;
+pub(crate) const ENDGAME_SHOWN_LEAVES: f64 = 0.7;
 pub(crate) const ENDGAME_SHOWN_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 15_000 };
 /// It has stalled after so many passes that together leave this share of the gap. The second is for a wide gap,
 /// which whole rounds serve better.
@@ -67,8 +67,6 @@ pub(crate) const PLACE_DUAL_SHARE_RANGE: f64 = 100.0;
 /// The most for that share and for the creep, if the gap is one typical dual. The duals' noise goes with both.
 pub(crate) const PLACE_SCALED_DUAL_SHARE: f64 = 3.0;
 pub(crate) const PLACE_SCALED_CREEP: f64 = 1e-3;
-/// With drops that share starts at this over the number of rows.
-pub(crate) const STREETS_SCALED_DUAL_SHARE: f64 = 60.0;
 /// A larger place is split only once a better tree has been sought there in vain.
 pub(crate) const CASES_MOST_UNRIPE_ROWS: usize = 2000;
 /// With a reach that search costs as much as a split.

@@ -82,7 +82,7 @@ pub(crate) const NUMBERS_PER_STEP: usize = 8;
 /// About the work of checking a bound: for each edge, and for each number in its notes.
 pub(crate) const CHECK_WORK_PER_EDGE: u64 = 400;
 /// To close a gap far below this share of the cost is no news that a check should hurry for.
-pub(crate) const CHECK_DULL_GAP: f64 = 1e-3;
+pub(crate) const CHECK_DULL_GAP: f64 = 1e-4;
 /// The checker follows each sink's potential along every arc of the chains that the LP passes over.
 pub(crate) const CHAINS_CHECK_WORK_PER_EDGE: u64 = 1_200;
 /// On a graph of so many edges a check gets a thread of its own. Tests have small graphs, and must get there too.

@@ -8,7 +8,7 @@ use crate::lp::place::for_each_chain;
 use crate::tuning::{
     CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_ROUNDS, CASES_ROUND_LEAVES, LEAST_CREEP,
     LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE,
-    STREETS_CUTTING_LEAVES, STREETS_CUTTING_PATIENCE, STREETS_SCALED_DUAL_SHARE,
+    STREETS_CUTTING_LEAVES, STREETS_CUTTING_PATIENCE,
 };
 use rustc_hash::FxHashSet;
 
@@ -120,7 +120,8 @@ impl Tip {
             let (Rounds { count, least, last: [gap, before], .. }, spent) = (rounds, effort.spent());
             let scale = least / own.steps.typical_dual;
             own.creep = (PLACE_SCALED_CREEP * scale).min(own.creep).clamp(LEAST_CREEP, LP_SMALL_CREEP);
-            own.limit_dual_share(scale, count == 0);
+            let most = (PLACE_SCALED_DUAL_SHARE * scale).min(1.0);
+            own.steps.dual_share = own.steps.dual_share.min(most).max(most / PLACE_DUAL_SHARE_RANGE);
             own.wants_zero_half = own.allows_zero_half && before > gap / 10.0;
             own.improve(effort);
             quota.spend(effort.spent() - spent);
@@ -152,19 +153,6 @@ impl Tip {
 }
 
 impl CutLp {
-    /// The duals' noise goes with their share of the steps, and must stay below a gap of `scale` typical duals.
-    fn limit_dual_share(&mut self, scale: f64, is_first: bool) {
-        let (most, share) = ((PLACE_SCALED_DUAL_SHARE * scale).min(1.0), self.steps.dual_share);
-        // With drops each row adds its own, and a large place would spend ten rounds on cooling down.
-        let cool = if self.has_taps() {
-            (STREETS_SCALED_DUAL_SHARE * scale / self.rows.len() as f64).min(most)
-        } else {
-            most
-        };
-        self.steps.dual_share =
-            share.min(if is_first { cool } else { most }).max(cool / PLACE_DUAL_SHARE_RANGE);
-    }
-
     /// The steps leave alone the chains that are in no row, so each of those goes as far as is cheapest.
     fn move_strays(&mut self) {
         let mut is_held = vec![false; self.values.len()];
