@@ -467,6 +467,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
 | [Recovered peers were never ready, and could not retire the site that was lost](a-recovered-fleet-was-never-ready.md) | Fixed |
 | [A bare majority waited for an operator if one of its peers had just been restarted](a-restarted-keeper-made-no-bare-majority.md) | Fixed |
+| [A resumed endgame sought the same cuts again](a-resumed-endgame-sought-the-same-cuts.md) | Fixed |
 | [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
 | [A row of large stars stood still](a-row-of-stars-stood-still.md) | Fixed |
 | [A site that lost keys had added ended every peer for good](a-site-from-lost-keys-ended-every-peer.md) | Fixed |

@@ -28,7 +28,6 @@ use crate::lp::inequalities::Inequalities;
 use crate::lp::row::{Kind, Row};
 use crate::lp::windows::{Extent, Survey, Window};
 use crate::tuning::{LP_EDGES_PER_THREAD, LP_SMALL_CREEP, LP_SMALL_SHORTFALL, STREETS_LEAST_POINT_SHARE};
-use rand_pcg::Pcg64Mcg;
 use state::{Round, Sweeping};
 
 /// How many of these threads a round has work for.
@@ -78,7 +77,7 @@ pub struct CutLp {
     /// The last round whose dual went into the notes.
     noted: Option<u32>,
     creep: f64,
-    random: Pcg64Mcg,
+    seed: u64,
 }
 
 impl CutLp {
@@ -97,7 +96,6 @@ impl CutLp {
             focused_steps: None,
             aim: self.aim.clone(),
             inequalities: Inequalities::default(),
-            random: self.random.clone(),
             ..*self
         }
     }
@@ -151,6 +149,11 @@ impl CutLp {
         let drop_dead =
             |rows: &mut [Row], _: &mut Effort| rows.iter_mut().for_each(|row| row.drop_dead_arcs(alive));
         effort.beside(|effort| effort.share(rows.chunks_mut(stretch), drop_dead), |_| digraph.compact());
+    }
+
+    fn next_seed(&mut self) -> u64 {
+        self.seed = self.seed.wrapping_add(1);
+        search::mix(self.seed)
     }
 
     pub fn threads(&self, effort: &Effort) -> usize {

@@ -14,6 +14,8 @@ pub(super) struct PausedLp {
     values: Values,
     aim: std::sync::Arc<[bool]>,
     rounds: u32,
+    /// Otherwise each short life would seek the same cuts.
+    seed: u64,
     shortfall: f64,
     saddle_value: f64,
     last_gap: f64,
@@ -49,6 +51,13 @@ impl Values {
     }
 }
 
+impl CutLp {
+    /// To what they are when saved, so that whoever takes over goes on in the same way.
+    pub(super) fn round_values(&mut self) {
+        self.values.iter_mut().for_each(|value| *value = f64::from(*value as f32));
+    }
+}
+
 impl PausedLp {
     pub fn new(own: &CutLp, table: &mut RowTable) -> Self {
         // In the middle of a round of sweeps, only the mesh is up to date.
@@ -80,6 +89,7 @@ impl PausedLp {
             values,
             aim: own.aim.clone(),
             rounds,
+            seed: own.seed,
             shortfall,
             saddle_value,
             last_gap,
@@ -111,6 +121,7 @@ impl PausedLp {
         CutLp {
             rows: self.rows.rows(table),
             values: self.values.read(),
+            seed: self.seed,
             aim,
             rounds,
             shortfall,

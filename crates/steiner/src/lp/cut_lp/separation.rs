@@ -20,7 +20,7 @@ impl CutLp {
     /// `None` if the round is past seeking them.
     pub(super) fn take_violated(&mut self) -> Option<Violated> {
         match &mut self.round {
-            Round::Due => Some(Violated { seed: self.random.random(), ..Violated::default() }),
+            Round::Due => Some(Violated { seed: self.next_seed(), ..Violated::default() }),
             Round::Seeking(violated) => Some(std::mem::take(violated)),
             Round::Separated(_) | Round::Stepping(_) => None,
         }

@@ -17,8 +17,6 @@ use crate::tuning::{
     COLD_TYPICAL_DUAL, FIRST_CREEP_PER_CUT, JUNCTION_ROW_BYTES_PER_EDGE, MOST_CREEP,
     STREETS_UNASCENDED_EDGES, STREETS_UNASCENDED_THREADS,
 };
-use rand::SeedableRng;
-use rand_pcg::Pcg64Mcg;
 
 pub(super) fn chains_of(digraph: &mut Digraph, feeds: bool) -> Option<Chains> {
     let chains = (digraph.with_prizes.is_some() || 2 * digraph.leaf_count() > digraph.sinks.len())
@@ -106,7 +104,7 @@ impl CutLp {
         let mean_length =
             rows.iter().map(|row| row.arcs().len()).sum::<usize>() as f64 / rows.len().max(1) as f64;
         let creep = (FIRST_CREEP_PER_CUT / mean_length).min(MOST_CREEP);
-        let random = Pcg64Mcg::seed_from_u64(digraph.root.into());
+        let seed = u64::from(digraph.root) << 32;
         if chains.is_some() && !is_swept(&digraph, chains.as_ref()) {
             let add = || rows.extend(at_plain_junctions(&digraph, chains.as_ref(), feeds));
             search::with_room(JUNCTION_ROW_BYTES_PER_EDGE * digraph.edge_count(), add);
@@ -136,7 +134,7 @@ impl CutLp {
             last_gap: f64::INFINITY,
             noted: None,
             creep,
-            random,
+            seed,
         }
     }
 

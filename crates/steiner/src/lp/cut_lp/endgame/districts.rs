@@ -51,7 +51,7 @@ impl Whole {
             .chain(moats)
             .filter(|row| row.slack(&own.values) < -PLACE_TOLERANCE);
         own.rows.extend(new);
-        (self.relaxation.rows, self.relaxation.random) = (std::mem::take(&mut own.rows), own.random.clone());
+        (self.relaxation.rows, self.relaxation.seed) = (std::mem::take(&mut own.rows), own.seed);
         own.digraph.sinks = sinks;
         own
     }

@@ -116,8 +116,7 @@ impl Endgame {
     fn begin_pass(&mut self, dearest: Cost, effort: &mut Effort) -> Pass {
         let (allowed, idle) = (self.allowed(dearest), self.idle_passes());
         let Survey { gap, cores, .. } = self.survey(allowed, PLACE_HOPS + idle, effort);
-        // As they are saved, so that whoever takes the pass over deals the rows alike.
-        self.whole.relaxation.values.iter_mut().for_each(|value| *value = f64::from(*value as f32));
+        self.whole.relaxation.round_values();
         let (edges, count) = (self.whole.relaxation.digraph.edge_count() as u64, cores.len().max(1) as f64);
         let little = allowed / (20.0 + 4.0 * count);
         let budget = (CASES_WORK_PER_EDGE * edges).max(CASES_LEAST_WORK);

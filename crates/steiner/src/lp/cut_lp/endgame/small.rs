@@ -46,7 +46,7 @@ impl<'a> Small<'a> {
             shortfall: 0.0,
             creep: all.creep,
             allows_zero_half: all.allows_zero_half,
-            random: all.random.clone(),
+            seed: all.seed,
             is_place: true,
             ..own
         };

@@ -128,6 +128,7 @@ impl Tip {
             // A flow that is carried from sink to sink might use one up.
             own.rows.retain(|row| !row.arcs().iter().any(|&arc| own.digraph.is_stand_in(arc)));
             own.move_strays();
+            own.round_values();
             let [gap, guess] = own.ledger().gaps();
             let least = least.min(gap);
             rounds = Rounds { count: count + 1, least, last: [gap, guess], ..rounds };

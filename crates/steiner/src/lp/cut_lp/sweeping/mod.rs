@@ -94,7 +94,7 @@ impl CutLp {
             // They need values with little noise.
             let is_calm = self.creep < SWEEP_SETTLED_CREEP / 2.0 && runs == SWEEP_ZERO_HALF_RUN;
             if is_calm && self.allows_zero_half {
-                let random = &mut Pcg64Mcg::from_rng(&mut self.random);
+                let random = &mut Pcg64Mcg::seed_from_u64(self.next_seed());
                 let (rows, values) =
                     effort.beside(|effort| mesh.fractional_rows(effort), |_| mesh.widths(1.0, 0.0));
                 mesh.add(&self.zero_half_cuts_of(&rows, &values, random, effort), effort);
@@ -102,7 +102,7 @@ impl CutLp {
             let clock = Clock { creep: self.creep, size };
             // The first values are a tree's.
             if runs > 0 || self.rounds > 0 {
-                clock.seek_cuts(&mut mesh, &mut self.random, effort);
+                clock.seek_cuts(&mut mesh, &mut Pcg64Mcg::seed_from_u64(self.next_seed()), effort);
             }
             clock.run(&mut mesh, effort);
             (self.creep, runs) = (self.creep * SWEEP_CREEP_FACTOR, runs + 1);
@@ -163,7 +163,7 @@ impl CutLp {
         let mut sweeping = Sweeping { known: rows.len(), widths: Some(widths), ..Sweeping::default() };
         if effort.threads() > 2 && self.creep >= SWEEP_LAST_CREEP && SWEEP_MOST_RUNS_AHEAD > 0 {
             let (clock, mut random) =
-                (Clock { creep: self.creep, size }, Pcg64Mcg::from_rng(&mut self.random));
+                (Clock { creep: self.creep, size }, Pcg64Mcg::seed_from_u64(self.next_seed()));
             let (is_wanted, threads) = (Arc::new(AtomicBool::new(false)), effort.threads());
             let flag = is_wanted.clone();
             let task = Background::start(move |stop| {
