@@ -226,6 +226,11 @@ impl Verdict {
         Self { best: Some(best), ..Self::default() }
     }
 
+    /// With its cost in the file's own numbers, if those were rounded.
+    pub fn found(best: Arc<Solution>, unrounded: Option<Unrounded>) -> Self {
+        Self { cheapest: unrounded.map(|cost| (cost, best.clone())), ..Self::of(best) }
+    }
+
     pub fn mark(&self) -> Mark {
         let cost = self.best.as_ref().map_or(Cost::MAX, |best| best.cost);
         let unrounded = self.cheapest.as_ref().map(|&(cost, _)| cost);

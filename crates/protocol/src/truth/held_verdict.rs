@@ -115,6 +115,15 @@ impl HeldVerdict {
         })
     }
 
+    /// For trees that it does not hold yet. Returns whether the host is free for them.
+    pub fn begin_reading_another(&mut self) -> bool {
+        let is_free = !self.is_being_read();
+        if is_free {
+            self.reading = Some((self.mark(), true));
+        }
+        is_free
+    }
+
     pub fn is_being_read(&self) -> bool {
         matches!(self.reading, Some((_, true)))
     }

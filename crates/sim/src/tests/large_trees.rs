@@ -4,7 +4,7 @@ use super::deputies::LARGE;
 use super::stage::Stage;
 use crate::workload::Subject;
 use crate::world::{Damage, Sighting};
-use protocol::{JobId, JobOptions, JobView, Needs, Note, Reply, Request, Status, inspect};
+use protocol::{Event, JobId, JobOptions, JobView, Needs, Note, Reply, Report, Request, Status, inspect};
 use search::synthetic::Synthetic;
 use search::{Cost, Instance};
 use std::collections::BTreeSet;
@@ -97,6 +97,20 @@ fn no_large_tree_is_verified_on_a_protocols_thread_and_a_successor_goes_on_from_
         assert!(is_verified_there || fleet.parsers() == [0, 1, 5].into(), "{:?}", fleet.parsers());
         assert_eq!(fleet.watch(&[9, 15], job).last(), Some(&Synthetic::OPTIMUM));
     }
+}
+
+#[test]
+fn a_tree_that_its_finder_has_got_wrong_is_shown_to_nobody() {
+    let mut fleet = fleet(6, LARGE);
+    let job = fleet.submit(fleet.ranked[5], 0..1)[0];
+    fleet.wait(12.0);
+    let mut false_one = (*fleet.read(9, job).best.unwrap()).clone();
+    false_one.cost -= 1;
+    // The planner is that machine's first worker.
+    fleet.world.tell(fleet.ranked[5], Event::Report(1, Report::Found(false_one.into(), None)));
+    assert_eq!(fleet.watch(&[5, 9, 15], job).last(), Some(&Synthetic::OPTIMUM));
+    let is_refusal = |seen: &Sighting| matches!(seen, Sighting::Noted(Note::Trouble { message, .. }) if message.contains("not valid"));
+    assert!(fleet.log.iter().any(|(.., seen)| is_refusal(seen)));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Between the peer that holds a job's presolve, its **planner**, and the helpers that run its tasks.
 
+use super::Patched;
 use crate::base::snapshot::NamedOutput;
-use crate::{BlobId, Lane, PeerId};
+use crate::{BlobId, Digest, Lane, PeerId};
+use search::Cost;
 use search::tasks::Name;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -37,7 +39,9 @@ pub enum Tasks {
     /// To the planner's deputy, a few times a beat.
     Appointment(Appointment),
     /// Its answer.
-    Following,
+    Following(Following),
+    /// A tree for it to verify.
+    Second(Box<Patched>),
     Dismissal,
     /// The planner of this boot has taken over from the one that gave this task.
     Adopt(u32, Name),
@@ -54,6 +58,15 @@ pub struct Appointment {
     pub leases: Vec<(Name, PeerId)>,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Following {
+    /// The cost of the deputy's best tree, if it has verified that. `None` until it has parsed the file.
+    pub verified: Option<Cost>,
+    pub is_reading: bool,
+    /// Of the trees that it could be sent a patch to.
+    pub bases: Vec<Digest>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Input {
     Enclosed(ByteBuf),
@@ -67,7 +80,7 @@ pub enum Input {
 impl Tasks {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Give { .. } | Self::Outputs(..) => Lane::Bulk,
+            Self::Give { .. } | Self::Outputs(..) | Self::Second(_) => Lane::Bulk,
             _ => Lane::Urgent,
         }
     }

@@ -8,6 +8,7 @@ use super::Pool;
 use super::deputies::{Deputy, Duty};
 use super::division::threads_elsewhere;
 use super::means::{has_machine_to_itself, within_memory};
+use super::seconding::following;
 use super::task::Task;
 use super::tasks::dispatch::Dispatch;
 use super::workers::{Slot, State};
@@ -39,19 +40,22 @@ impl Pool {
             // A presolve that is short of memory is told of no helpers, and may post tasks all the same.
             let is_worth_it = threads_elsewhere(overlay, out) >= least * jobs.running().count();
             let stays = former.as_ref().filter(|it| is_worth_it && out.since(it.heard) < out.timing.probe());
-            let Some(mut deputy) = stays.map(|it| Deputy { generation, helpers, ..*it }).or_else(|| {
-                former.iter().for_each(|it| out.send(it.peer, Body::Tasks(id, Tasks::Dismissal)));
-                let peer = next_candidate(job, former.as_ref().map(|it| it.peer), overlay, out)?;
-                let new = Deputy {
-                    peer,
-                    heard: out.now(),
-                    next_call: out.now(),
-                    generation,
-                    helpers,
-                    is_rescuer: false,
-                };
-                is_worth_it.then_some(new)
-            }) else {
+            let Some(mut deputy) =
+                stays.map(|it| Deputy { generation, helpers, ..it.clone() }).or_else(|| {
+                    former.iter().for_each(|it| out.send(it.peer, Body::Tasks(id, Tasks::Dismissal)));
+                    let peer = next_candidate(job, former.as_ref().map(|it| it.peer), overlay, out)?;
+                    let new = Deputy {
+                        peer,
+                        heard: out.now(),
+                        next_call: out.now(),
+                        generation,
+                        helpers,
+                        word: Default::default(),
+                        is_rescuer: false,
+                    };
+                    is_worth_it.then_some(new)
+                })
+            else {
                 continue;
             };
             if out.is_due(deputy.next_call) {
@@ -95,7 +99,7 @@ impl Pool {
             self.workers.any(|slot| slot.job == job.id && slot.is_active() && slot.task.is_planner());
         if is_free && !plans_it && self.may_deputise(job) {
             self.deputies.duty = Some(Duty { job: job.id, planner, appointment, heard: out.now() });
-            out.send(planner, Body::Tasks(job.id, Tasks::Following));
+            out.send(planner, Body::Tasks(job.id, Tasks::Following(following(job))));
         }
     }
 

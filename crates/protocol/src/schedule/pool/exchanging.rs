@@ -66,7 +66,8 @@ impl Pool {
                     self.on_appointment(from, job, appointment, out);
                 }
             }
-            Tasks::Following => self.deputies.on_following(from, id, out),
+            Tasks::Following(word) => self.deputies.on_following(from, id, word, out),
+            Tasks::Second(patched) => self.on_second(id, *patched, jobs, out),
             Tasks::Dismissal => self.deputies.on_dismissal(from, id),
             Tasks::Adopt(boot, name) => {
                 let errands = errands.entry((id, from)).or_insert_with(new);

@@ -17,6 +17,7 @@ mod presolves;
 mod reports;
 mod rooms;
 mod scheduler;
+mod seconding;
 mod shares;
 mod standby;
 mod suspects;

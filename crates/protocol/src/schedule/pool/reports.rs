@@ -7,7 +7,7 @@ use crate::base::activity::Activity;
 use crate::base::message::{PartId, Subtree};
 use crate::base::outbox::Outbox;
 use crate::base::task::Needless;
-use crate::base::verdict::EndKind;
+use crate::base::verdict::{EndKind, Verdict};
 use crate::overlay::Overlay;
 use crate::spread::flood_solution;
 use crate::truth::{Job, Jobs};
@@ -85,7 +85,7 @@ impl Pool {
         match (report, part) {
             (Report::Found(solution, unrounded), None) => {
                 slot.task.told().into_iter().for_each(|told| told.cost = told.cost.min(solution.cost));
-                job.found_whole(solution, unrounded);
+                self.on_whole_tree(Verdict::found(solution, unrounded), job);
             }
             (Report::Draft(..), _) if slot.is_dismissed() => {}
             (Report::Notice(_), _) if slot.state() == State::Dismissed => {}
@@ -122,6 +122,7 @@ impl Pool {
                 job.hints.hurry();
             }
             (Report::Ended(Ok(Ending::Planned(id, bytes, plan))), _) => {
+                self.do_without_seconding(job);
                 let parts = plan.parts().len() as u32;
                 let is_too_late = slot.is_dismissed() && job.plans.awaits_search() && parts > 0;
                 if !is_too_late && job.adopt(id, bytes, plan, out) {

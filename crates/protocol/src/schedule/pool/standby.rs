@@ -34,6 +34,7 @@ impl Pool {
 
     pub fn stand_by(&mut self, on_beat: bool, jobs: &mut Jobs, overlay: &Overlay, out: &mut Outbox) {
         self.appoint_deputies(jobs, overlay, out);
+        self.have_trees_seconded(jobs, out);
         let was_deputy = std::mem::take(&mut self.deputies.is_on_duty);
         if self.deputise(jobs, out) {
             self.deputies.is_on_duty = true;

@@ -8,7 +8,7 @@ use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::truth::held_verdict::{Basis, HeldVerdict};
 use crate::truth::unopened::Unopened;
 use crate::{Effect, Note};
-use search::{Cost, Failure, Instance, Solution, Standing, Unrounded};
+use search::{Cost, Failure, Instance, Solution, Standing};
 use std::sync::Arc;
 
 impl Job {
@@ -47,10 +47,18 @@ impl Job {
     }
 
     /// A whole solution that this peer has found and verified.
-    pub fn found_whole(&mut self, best: Arc<Solution>, unrounded: Option<Unrounded>) {
-        let cheapest = unrounded.map(|cost| (cost, best.clone()));
-        self.verdict.merge(&Verdict { cheapest, ..Verdict::of(best) }, Basis::Verified);
+    pub fn found_whole(&mut self, tree: &Verdict) {
+        self.verdict.merge(tree, Basis::Verified);
         self.acknowledged.owe();
+    }
+
+    /// A large job's tree that nobody has been shown. It is dropped if the host is verifying another.
+    pub fn verify_and_take(&mut self, verdict: Verdict, out: &mut Outbox) {
+        if let Some(instance) = self.file.instance().cloned().filter(|_| self.verdict.begin_reading_another())
+        {
+            let verdict = Verdict { end: None, ..verdict };
+            out.emit(Effect::Load(Load { job: self.id, input: Input::Trees { verdict, instance } }));
+        }
     }
 
     /// A large job's tree takes seconds to verify, in which the fleet would take this peer for dead.
@@ -170,7 +178,7 @@ impl Job {
         };
         match best {
             Ok((best, unrounded)) if best.cost <= self.verdict.mark().cost => {
-                self.found_whole(best, unrounded);
+                self.found_whole(&Verdict::found(best, unrounded));
                 self.end(EndKind::Optimal, None, out);
             }
             Ok((best, _)) => {
