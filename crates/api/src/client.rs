@@ -4,6 +4,7 @@
 use crate::connection::{Call, Connections, Reply};
 use crate::pulse::Pulse;
 use crate::race::{Race, STALLED_REPLY, too_late};
+use crate::resuming::{self, Gathered};
 use crate::{
     Answer, Collection, Copies, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, MachineList,
     PriorityParameters, QuorumParameters, ReadParameters, Recovery, RestoreParameters, ResumeParameters,
@@ -37,7 +38,7 @@ pub struct Client {
     has_asked_around: Arc<OnceCell<()>>,
     /// The peer that answered last.
     favourite: Arc<AtomicUsize>,
-    /// When a job was last acknowledged. A fleet that is working through a batch is not unavailable.
+    /// When a job was last acknowledged, or more of a file came. A fleet that is working through a batch is not unavailable.
     progress: watch::Sender<Instant>,
     patience: Duration,
     batch_time: Duration,
@@ -86,8 +87,13 @@ impl Client {
         let target = format!("/v1/jobs?{}", query(&parameters)?);
         let expected =
             self.batch_time + Duration::from_secs_f64(file.0.len() as f64 / SLOWEST_BYTES_PER_SECOND);
-        let call = Call { method: Method::POST, target, body: file.0.clone(), is_packed: true, expected };
-        self.json(call).await.inspect(|_| _ = self.progress.send_replace(Instant::now()))
+        let call =
+            Call { body: file.0.clone(), is_packed: true, expected, ..Call::new(Method::POST, target) };
+        let hash = resuming::hash_to_resume(&call.body);
+        let reply = self
+            .insist(&call, |peer, pulse| resuming::upload(&self.connections, (peer, pulse), &call, hash))
+            .await?;
+        from_json(&reply).inspect(|_| _ = self.progress.send_replace(Instant::now()))
     }
 
     pub async fn status(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
@@ -115,7 +121,11 @@ impl Client {
 
     pub async fn file(&self, job: &str, parameters: &QuorumParameters) -> Result<Bytes, Error> {
         let target = format!("/v1/jobs/{job}/file?{}", query(parameters)?);
-        self.fail_over(&Call { expected: Duration::from_secs(30), ..Call::new(Method::GET, target) }).await
+        let call = Call { expected: Duration::from_secs(30), ..Call::new(Method::GET, target) };
+        let (file, on_progress) = (Gathered::default(), || _ = self.progress.send_replace(Instant::now()));
+        self.insist(&call, |peer, pulse| file.fetch(&self.connections, (peer, pulse), &call, on_progress))
+            .await?;
+        Ok(file.into_bytes())
     }
 
     /// The answer with its trees as the fleet stores them.
@@ -217,8 +227,7 @@ impl Client {
     }
 
     async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
-        serde_json::from_slice(&self.fail_over(&call).await?)
-            .map_err(|error| ErrorKind::Unavailable.because(format!("an unreadable reply: {error}")))
+        from_json(&self.fail_over(&call).await?)
     }
 
     /// A revoked machine will not say that it is.
@@ -269,6 +278,11 @@ impl Download {
     pub async fn piece(&mut self) -> Result<Option<Bytes>, Error> {
         timeout(STALLED_REPLY, self.0.piece()).await.unwrap_or_else(|_| Err(too_late()))
     }
+}
+
+fn from_json<T: DeserializeOwned>(reply: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(reply)
+        .map_err(|error| ErrorKind::Unavailable.because(format!("an unreadable reply: {error}")))
 }
 
 fn query(parameters: &impl Serialize) -> Result<String, Error> {

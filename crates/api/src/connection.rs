@@ -42,10 +42,12 @@ const PIECE_BYTES: usize = 64 << 10;
 const MOST_LIST_BYTES: usize = 16 << 20;
 const WAIT_FOR_LIST: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub struct Call {
     pub method: Method,
     pub target: String,
     pub body: Bytes,
+    pub headers: Vec<(&'static str, String)>,
     /// As an [`Upload`](crate::Upload).
     pub is_packed: bool,
     /// How long a healthy peer may take, apart from round trips.
@@ -54,7 +56,14 @@ pub struct Call {
 
 impl Call {
     pub fn new(method: Method, target: String) -> Self {
-        Self { method, target, body: Bytes::new(), is_packed: false, expected: Duration::ZERO }
+        Self {
+            method,
+            target,
+            body: Bytes::new(),
+            headers: Vec::new(),
+            is_packed: false,
+            expected: Duration::ZERO,
+        }
     }
 }
 
@@ -64,6 +73,8 @@ pub struct Reply {
     connection: Connection,
     /// A peer that refuses an upload hangs up, and a slow line brings that news late.
     is_reusable: bool,
+    /// It has only the range that was asked for.
+    pub is_partial: bool,
 }
 
 impl Reply {
@@ -120,7 +131,7 @@ impl Connections {
     }
 
     pub async fn send(&self, peer: &str, call: &Call, pulse: Pulse) -> Result<Bytes, Error> {
-        let send = || async { self.read(self.begin(peer, call, pulse.clone()).await?, &pulse).await };
+        let send = || self.send_once(peer, call, &pulse);
         if call.body.is_empty() {
             return send().await;
         }
@@ -144,12 +155,18 @@ impl Connections {
         }
     }
 
+    pub async fn send_once(&self, peer: &str, call: &Call, pulse: &Pulse) -> Result<Bytes, Error> {
+        self.read(self.begin(peer, call, pulse.clone()).await?, pulse).await
+    }
+
     pub async fn begin(&self, peer: &str, call: &Call, pulse: Pulse) -> Result<Reply, Error> {
         let mut request = Request::builder().method(&call.method).uri(&call.target);
         request = request.header(HOST, SERVER_NAME).header(AUTHORIZATION, &self.authorization);
         if call.is_packed {
             request = request.header(CONTENT_ENCODING, crate::Upload::ENCODING);
         }
+        let request =
+            call.headers.iter().fold(request, |request, (name, value)| request.header(*name, value));
         let request = request.header(CONTENT_LENGTH, call.body.len());
         let request = request.body(in_pieces(call.body.clone(), pulse.clone()));
         let request = request.map_err(|error| ErrorKind::BadInput.because(error))?;
@@ -165,7 +182,8 @@ impl Connections {
         // A new connection to the same address may reach a peer that is not cut off.
         let is_reusable = head.status != StatusCode::SERVICE_UNAVAILABLE
             && (head.status.is_success() || call.body.is_empty());
-        let reply = Reply { body, connection, is_reusable };
+        let reply =
+            Reply { body, connection, is_reusable, is_partial: head.status == StatusCode::PARTIAL_CONTENT };
         if head.status.is_success() {
             self.answered.note(peer);
             return Ok(reply);

@@ -17,6 +17,7 @@ mod pulse;
 mod question;
 mod race;
 mod request;
+mod resuming;
 mod revocation;
 mod serial;
 mod upload;
@@ -39,7 +40,7 @@ pub use request::{
 };
 pub use revocation::{Ended, Holder, Kind, Subject, Verifier};
 pub use serial::Serial;
-pub use upload::{MAX_FILE_BYTES, Upload};
+pub use upload::{MAX_FILE_BYTES, Received, UPLOAD_HASH, UPLOAD_OFFSET, Upload};
 
 #[test]
 fn imports_go_one_way() {

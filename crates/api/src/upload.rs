@@ -21,6 +21,16 @@ const LARGEST_WINDOW_LOG: u32 = 23;
 const SHORTEST_LINE: u64 = "T 1\n".len() as u64;
 const SKIPPABLE_FRAME: [u8; 4] = [0x50, 0x2a, 0x4d, 0x18];
 
+/// Headers of an upload that can be carried on: the whole body's BLAKE3 hash, and where in it this request begins.
+pub const UPLOAD_HASH: &str = "gridwise-upload";
+pub const UPLOAD_OFFSET: &str = "gridwise-upload-offset";
+
+/// Of such an upload, at one peer.
+#[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
+pub struct Received {
+    pub bytes: usize,
+}
+
 #[derive(Clone)]
 pub struct Upload(pub Bytes);
 

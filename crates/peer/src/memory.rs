@@ -235,6 +235,13 @@ impl Room {
         self.bytes
     }
 
+    /// Leaves this one empty.
+    pub fn hand_over(&mut self) -> Self {
+        let mut other = self.memory.empty_room();
+        other.bytes = std::mem::take(&mut self.bytes);
+        other
+    }
+
     /// What it was for is in use by now, and so is measured.
     pub fn empty(&mut self) {
         self.memory.promised.fetch_sub(std::mem::take(&mut self.bytes), Ordering::Relaxed);

@@ -1,9 +1,11 @@
 //! Large files on their way from `submit` to a peer.
 
-use crate::harness::Fleet;
+use crate::harness::{Fleet, eventually, reply, request};
 use crate::solve::PATH_OF_THREE;
 use std::io::{Read, copy};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::channel;
 
 /// With so many comments in front, which pack to a few bytes each.
@@ -41,6 +43,63 @@ fn an_upload_that_breaks_off_goes_to_another_peer_and_makes_one_job() {
         }
         assert!(jobs < 5, "no upload broke off");
     }
+}
+
+/// An address of the `peer` at which each connection ends once so many bytes have gone one way. It counts them all.
+fn breaking_line(peer: String, most: u64) -> (String, Arc<AtomicU64>) {
+    let (relay, carried) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(AtomicU64::new(0)));
+    let line = (relay.local_addr().unwrap().to_string(), carried.clone());
+    std::thread::spawn(move || {
+        for client in relay.incoming().flatten() {
+            let ends = [client, TcpStream::connect(&peer).unwrap()].map(Arc::new);
+            for [from, to] in [ends.clone(), [ends[1].clone(), ends[0].clone()]] {
+                let carried = carried.clone();
+                std::thread::spawn(move || {
+                    carried.fetch_add(copy(&mut (&*from).take(most), &mut &*to).unwrap_or(0), Relaxed);
+                    _ = to.shutdown(Shutdown::Write);
+                });
+            }
+        }
+    });
+    line
+}
+
+#[test]
+fn a_large_file_goes_up_and_comes_down_over_a_line_that_never_lasts_for_half_of_it() {
+    let fleet = Fleet::of("a");
+    let noise =
+        |line: u64| String::from_iter((0..4).map(|word| format!("{:016x}", search::mix(4 * line + word))));
+    let file = String::from_iter((0..300_000).map(|line| format!("# {}\n", noise(line)))) + PATH_OF_THREE;
+    fleet.desk.write("long.gr", &file);
+    let (line, carried) = breaking_line(fleet.api(0), 4_000_000);
+    let answer = fleet.ask_at(&line, "submit long.gr --wait").exits(0).answer();
+    assert!(answer["cost"] == 0.3 && carried.load(Relaxed) >= 8_000_000);
+
+    let credential = api::Credential::read(&fleet.desk.path("client.toml")).unwrap();
+    let client = api::Client::new(&credential, vec![line], None).unwrap();
+    let quorum = api::QuorumParameters { without_quorum: None };
+    let download = client.file(answer["job"].as_str().unwrap(), &quorum);
+    assert!(tokio::runtime::Runtime::new().unwrap().block_on(download).unwrap() == file.as_bytes());
+}
+
+#[test]
+fn the_rest_of_an_upload_is_refused_without_its_beginning_or_after_another() {
+    let fleet = Fleet::of("a");
+    fleet.await_founding();
+    let (hash, token) = ("ab".repeat(32), fleet.token());
+    let post = |offset: usize, body: &[u8]| {
+        let headers = format!(
+            "Authorization: Bearer {token}\r\ngridwise-upload: {hash}\r\ngridwise-upload-offset: {offset}\r\nContent-Length: 10"
+        );
+        request(&fleet.api(0), "POST /v1/jobs", &headers, body)
+    };
+    let has = |bytes: &str| fleet.http(0, &format!("GET /v1/uploads/{hash}"), b"").1.contains(bytes);
+    assert_eq!(reply(post(4, b"0123456789")).0, 503);
+    let hanging = post(0, b"0123");
+    eventually("the beginning", || has(r#"{"bytes":4}"#));
+    let (status, text) = reply(post(4, b"0123456789"));
+    assert!(status == 400 && text.contains("do not add up") && has(r#"{"bytes":0}"#), "{text}");
+    drop(hanging);
 }
 
 #[test]

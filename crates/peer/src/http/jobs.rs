@@ -12,7 +12,11 @@ use crate::loader::JobSettings;
 use api::{
     Answer, Edges, ErrorKind, JobList, ListParameters, PriorityParameters, QuorumParameters, ReadParameters,
 };
+use axum::http::header::{CONTENT_RANGE, RANGE};
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use bytes::Bytes;
 use protocol::{JobId, JobView, Reply, Request, Status};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -241,7 +245,8 @@ pub async fn file(
     state: Shared,
     JobPath(job): JobPath,
     Parameters(parameters): Parameters<QuorumParameters>,
-) -> Outcome<Vec<u8>> {
+    headers: HeaderMap,
+) -> Outcome<Response> {
     let view = view(&state, status(job, parameters.without_quorum)).await?;
     if view.status == Status::Forgotten {
         return Err(forgotten(job));
@@ -249,5 +254,18 @@ pub async fn file(
     let _turn = state.queues.for_the_file(&view.options).await;
     let packed = packed_file(&state, job).await?;
     let library = state.library.clone();
-    state.offload(move || library.unpack(&packed)).await
+    Ok(from_range(&headers, state.offload(move || library.unpack(&packed)).await?.into()))
+}
+
+/// It heeds only a range that runs to the end, as one does that carries a download on.
+fn from_range(headers: &HeaderMap, file: Bytes) -> Response {
+    let first = |range: &str| range.strip_prefix("bytes=")?.strip_suffix('-')?.parse::<usize>().ok();
+    match headers.get(RANGE).and_then(|range| first(range.to_str().ok()?)).filter(|&first| first < file.len())
+    {
+        Some(first) => {
+            let range = format!("bytes {first}-{}/{}", file.len() - 1, file.len());
+            (StatusCode::PARTIAL_CONTENT, [(CONTENT_RANGE, range)], file.slice(first..)).into_response()
+        }
+        None => file.into_response(),
+    }
 }

@@ -24,6 +24,7 @@ mod metrics;
 mod news;
 mod operations;
 mod page;
+mod partials;
 mod peers;
 mod places;
 mod queues;
@@ -77,6 +78,7 @@ fn router(state: Arc<State>) -> Router {
     let closed = OpenApiRouter::new()
         .routes(routes!(ticket::issue))
         .routes(routes!(submit::submit, jobs::list))
+        .routes(routes!(partials::received))
         .routes(routes!(jobs::read, jobs::forget))
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::set_priority))

@@ -8,7 +8,7 @@ use super::listing::restored_successor;
 use super::refusal::{Outcome, Refusal, bad_input};
 use super::settings::settings;
 use super::state::{Shared, State};
-use super::{answer, ticket};
+use super::{answer, partials, ticket};
 use crate::access::User;
 use crate::host::Question;
 use crate::library::bytes_to_read;
@@ -66,7 +66,7 @@ pub async fn submit(
     settings.without.sort();
     settings.without.dedup();
 
-    let (body, mut room, turn) = receive(&state, body).await?;
+    let (body, mut room, turn) = receive_rest(&state, partials::named(&headers)?, body).await?;
     let file = if is_packed {
         state.offload(move || Ok(body.into())).await?
     } else {
@@ -331,31 +331,50 @@ fn limits(time_limit: Option<f64>, gap: Option<f64>) -> Outcome<(Option<Duration
     Ok((time_limit.map(Duration::from_secs_f64), gap.and_then(gap_ppm)))
 }
 
+pub async fn receive(state: &State, body: Body) -> Outcome<(Vec<u8>, Room, Turn)> {
+    receive_rest(state, None, body).await
+}
+
 /// Room is taken as bytes arrive, so a stated length alone reserves nothing. Until it has its turn to be read, an
 /// upload counts towards its user's share.
-pub async fn receive(state: &State, mut body: Body) -> Outcome<(Vec<u8>, Room, Turn)> {
+async fn receive_rest(
+    state: &State,
+    named: Option<(blake3::Hash, usize)>,
+    mut body: Body,
+) -> Outcome<(Vec<u8>, Room, Turn)> {
     if body.size_hint().lower() > MAX_FILE_BYTES as u64 {
         return Err(Upload::too_large().into());
     }
     let (mut deadline, upload) = (Instant::now() + STALL, state.uploads.begin());
-    let (mut bytes, mut room) = (Vec::new(), state.memory.take(0)?);
+    let mut sink = state.uploads.partials.open(named, state.memory.take(0)?, state.memory.share())?;
     loop {
-        let frame = upload.unless_ended(timeout_at(deadline, body.frame())).await?;
+        let frame = upload.unless_ended(timeout_at(deadline, body.frame())).await;
+        let frame = frame.inspect_err(|_| drop(sink.take()))?;
         let Some(frame) = frame.map_err(|_| ErrorKind::TooSlow.because("the upload is too slow"))? else {
+            let (bytes, room) = (whole(state, sink.take()?).await?, sink.room.hand_over());
+            drop(sink);
             let turn = upload.unless_ended(state.queues.for_an_upload(&bytes)).await?;
             return Ok((bytes, room, turn));
         };
         let piece = frame.map_err(bad_input)?.into_data().unwrap_or_default();
         let earned = Duration::from_secs_f64(piece.len() as f64 / LEAST_BYTES_PER_SECOND);
         deadline = (deadline + earned).min(Instant::now() + STALL);
-        bytes.extend_from_slice(&piece);
-        upload.bytes.store(bytes.len() as u64, Ordering::Relaxed);
-        if bytes.len() > MAX_FILE_BYTES {
-            return Err(Upload::too_large().into());
-        }
-        // The bytes are held already. The room is for their copy.
-        insist_on(state, &mut room, (bytes.len() as u64).next_multiple_of(MIB / 4)).await?;
+        let length = sink.add(&piece)?;
+        upload.bytes.store(length as u64, Ordering::Relaxed);
+        let fits = match length > MAX_FILE_BYTES {
+            true => Err(Upload::too_large().into()),
+            // The bytes are held already. The room is for their copy.
+            false => insist_on(state, &mut sink.room, (length as u64).next_multiple_of(MIB / 4)).await,
+        };
+        fits.inspect_err(|_| drop(sink.take()))?;
     }
+}
+
+async fn whole(state: &State, (bytes, hash): (Vec<u8>, Option<blake3::Hash>)) -> Outcome<Vec<u8>> {
+    let Some(hash) = hash else { return Ok(bytes) };
+    let fault =
+        ErrorKind::BadInput.because("the upload's parts do not add up to its hash: send it again, whole");
+    state.offload(move || if blake3::hash(&bytes) == hash { Ok(bytes) } else { Err(fault) }).await
 }
 
 async fn insist_on(state: &State, room: &mut Room, bytes: u64) -> Outcome<()> {

@@ -4,6 +4,7 @@
 //! room, what is over it gives way.
 
 use super::caller::credential;
+use super::partials::Partials;
 use crate::lock;
 use crate::memory::Memory;
 use api::{ErrorKind, Serial};
@@ -12,9 +13,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use tokio::sync::Notify;
 
-/// Oldest first.
 #[derive(Default)]
-pub struct Uploads(Mutex<Vec<Weak<Incoming>>>);
+pub struct Uploads {
+    /// Oldest first.
+    all: Mutex<Vec<Weak<Incoming>>>,
+    pub partials: Partials,
+}
 
 #[derive(Default)]
 pub struct Incoming {
@@ -37,7 +41,7 @@ impl Uploads {
     /// For the user whose request is being handled. It counts until it is dropped.
     pub fn begin(&self) -> Arc<Incoming> {
         let upload = Arc::new(Incoming { credential: credential(), ..Incoming::default() });
-        let mut all = lock(&self.0);
+        let mut all = lock(&self.all);
         all.retain(|upload| upload.strong_count() > 0);
         all.push(Arc::downgrade(&upload));
         upload
@@ -45,9 +49,10 @@ impl Uploads {
 
     /// For the same, who has just found no room and will try again.
     pub fn make_room(&self, memory: &Memory) {
+        self.partials.drop_idle();
         let (own, share) = (credential(), memory.share());
         let (mut held, mut over) = (HashMap::<_, u64>::new(), Vec::new());
-        for upload in lock(&self.0).iter().filter_map(Weak::upgrade) {
+        for upload in lock(&self.all).iter().filter_map(Weak::upgrade) {
             let bytes = held.entry(upload.credential).or_default();
             *bytes += upload.bytes.load(Ordering::Relaxed);
             over.extend((*bytes > share).then_some(upload));

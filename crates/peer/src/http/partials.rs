@@ -1,0 +1,135 @@
+//! Uploads that name their body by its hash, so that one which breaks off can go on where it stopped.
+//!
+//! They are only in memory, and only their own credential sees them. One that nobody is sending gives way to any other upload.
+
+use super::caller::credential;
+use super::refusal::{Outcome, bad_input};
+use super::state::Shared;
+use crate::lock;
+use crate::memory::Room;
+use api::{ErrorKind, Received, Serial, UPLOAD_HASH, UPLOAD_OFFSET};
+use axum::Json;
+use axum::extract::Path;
+use axum::http::HeaderMap;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+/// Long enough for a line to come back, or for a user to run the command again.
+const KEPT: Duration = Duration::from_secs(300);
+
+type Key = (Option<Serial>, blake3::Hash);
+type All = Arc<Mutex<HashMap<Key, Partial>>>;
+
+#[derive(Default)]
+pub struct Partials(All);
+
+struct Partial {
+    bytes: Vec<u8>,
+    /// The request that may add to it. An earlier one may not have noticed yet that its connection is gone.
+    turn: Arc<()>,
+    /// Once that has ended.
+    room: Option<Room>,
+}
+
+/// Where one request puts its body. If it is dropped, what has come is kept.
+pub struct Sink {
+    all: All,
+    key: Key,
+    turn: Arc<()>,
+    must_match: bool,
+    most_kept: u64,
+    pub room: Room,
+}
+
+/// How much of an upload this peer has
+#[utoipa::path(
+    get, path = "/v1/uploads/{hash}", params(("hash" = String, Path)),
+    responses((status = 200, body = Received), (status = "default", body = api::Error)),
+)]
+pub async fn received(state: Shared, Path(hash): Path<String>) -> Outcome<Json<Received>> {
+    let key = (credential(), hash.parse().map_err(bad_input)?);
+    Ok(Json(Received { bytes: lock(&state.uploads.partials.0).get(&key).map_or(0, |it| it.bytes.len()) }))
+}
+
+/// The hash of the whole body, and where in it this request begins.
+pub fn named(headers: &HeaderMap) -> Outcome<Option<(blake3::Hash, usize)>> {
+    let text = |name| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
+    let offset = text(UPLOAD_OFFSET).map(|text| text.parse()).transpose();
+    let offset = offset.map_err(|_| bad_input(format!("{UPLOAD_OFFSET} must be a number of bytes")))?;
+    match text(UPLOAD_HASH).map(|text| text.parse()) {
+        None if offset.is_none() => Ok(None),
+        Some(Ok(hash)) => Ok(Some((hash, offset.unwrap_or(0)))),
+        _ => Err(bad_input(format!("{UPLOAD_HASH} must be the whole body's BLAKE3 hash, in hex"))),
+    }
+}
+
+impl Partials {
+    /// Those that nobody is sending may hold `most_kept` bytes in all. One that is not `named` is not kept.
+    pub fn open(&self, named: Option<(blake3::Hash, usize)>, room: Room, most_kept: u64) -> Outcome<Sink> {
+        let (all, most_kept) = if named.is_some() { (self.0.clone(), most_kept) } else { Default::default() };
+        let (hash, offset) = named.unwrap_or(([0; 32].into(), 0));
+        let (key, turn) = ((credential(), hash), Arc::new(()));
+        {
+            let mut all = lock(&all);
+            if all.get(&key).map_or(0, |it| it.bytes.len()) < offset {
+                return Err(ErrorKind::Unavailable.because("this peer lacks the upload's beginning").into());
+            }
+            let mut bytes = all.remove(&key).map(|it| it.bytes).unwrap_or_default();
+            bytes.truncate(offset);
+            all.insert(key, Partial { bytes, turn: turn.clone(), room: None });
+        }
+        Ok(Sink { all, key, turn, must_match: offset > 0, most_kept, room })
+    }
+
+    pub fn drop_idle(&self) {
+        lock(&self.0).retain(|_, partial| partial.room.is_none());
+    }
+}
+
+impl Sink {
+    fn with<T>(&self, work: impl FnOnce(&mut Partial) -> T) -> Outcome<T> {
+        let mut all = lock(&self.all);
+        let own = all.get_mut(&self.key).filter(|it| Arc::ptr_eq(&it.turn, &self.turn));
+        Ok(own
+            .map(work)
+            .ok_or_else(|| ErrorKind::Unavailable.because("a later request has taken this upload over"))?)
+    }
+
+    /// Returns how many bytes there are now.
+    pub fn add(&self, piece: &[u8]) -> Outcome<usize> {
+        self.with(|partial| {
+            partial.bytes.extend_from_slice(piece);
+            partial.bytes.len()
+        })
+    }
+
+    /// The whole body, with the hash that it must have if it came in several requests. Nothing is kept.
+    pub fn take(&self) -> Outcome<(Vec<u8>, Option<blake3::Hash>)> {
+        Ok((self.with(|partial| std::mem::take(&mut partial.bytes))?, self.must_match.then_some(self.key.1)))
+    }
+}
+
+impl Drop for Sink {
+    fn drop(&mut self) {
+        let (all, key, turn) = (self.all.clone(), self.key, self.turn.clone());
+        let forget = move |all: &mut HashMap<Key, Partial>| {
+            all.retain(|other, it| *other != key || !Arc::ptr_eq(&it.turn, &turn))
+        };
+        let room = self.room.hand_over();
+        let has_any = self.with(|partial| {
+            partial.room = Some(room);
+            !partial.bytes.is_empty()
+        });
+        let idle: usize = lock(&all).values().filter(|it| it.room.is_some()).map(|it| it.bytes.len()).sum();
+        match tokio::runtime::Handle::try_current() {
+            Ok(runtime) if has_any.unwrap_or(false) && idle as u64 <= self.most_kept => {
+                drop(runtime.spawn(async move {
+                    tokio::time::sleep(KEPT).await;
+                    forget(&mut lock(&all));
+                }))
+            }
+            _ => forget(&mut lock(&all)),
+        }
+    }
+}
