@@ -59,6 +59,6 @@ A test then showed that every restarted peer parsed the file, since its disk mig
 
 **Not built.**
 
-- The legend is last in the file, and so travels last. But nothing starts on the pieces before it, and an acknowledgement needs them all. Ten million premises are 391 MB, so 63 s on one link.
-- A client still uploads the whole file, and begins again if that breaks off. The same manifest would serve: ask a peer which pieces it has, and send it the rest.
+- The legend is last in the file, and so travels last. But nothing starts on the pieces before it, and an acknowledgement needs them all. Ten million premises are 391 MB, so 32 s [on two links](feeding-a-fleet.md#the-file-over-two-links).
+- A client still uploads the whole of a variant. [A broken upload goes on](feeding-a-fleet.md#a-clients-upload-and-download) by its offset.
 - A task still carries its own part of the graph, where it could [name pieces](no-planner.md).

@@ -14,7 +14,7 @@ And the gateways' checks guarded nothing: the other nine keepers took a large tr
 | Each tree is verified area by area, as tasks | It needs [a solution in parts](no-planner.md) |
 | **Its finder verifies it, and so does whoever has the file parsed anyway** | Kept. That is the deputy, a successor before it goes on, and any peer that lists the edges |
 
-The cost: when the planner's whole site dies, its successor parses the file first. A tree that is not valid could only come of a fault in its finder's machine. It would be acknowledged, and refused when its edges are asked for.
+The cost: when the planner's whole site dies, its successor parses the file first. A tree that is not valid could only come of a fault in its finder's machine. [The deputy now verifies it first](feeding-a-fleet.md#a-second-machine-verifies-each-tree).
 
 Gateways had also been the ones to stop a job at its gap, which takes the parsed file. Its planner now does. And a roll call, which rescues after 0.3 s, would have had a gateway parse the country at each death, so it now waits 3 s for the deputy.
 

@@ -605,6 +605,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A test took one run's longest wait in a cut for a certainty](a-cuts-longest-wait-was-one-draw.md) | Fixed |
 | [A budget that Python had computed was refused](a-decimal-budget-was-refused.md) | Fixed |
 | [The simulator holds the fleet to a deletion that damage took from every disk](a-deletion-that-no-disk-kept.md) | Fixed |
+| [A deputy lacked its planner's outputs, and ran a city beside the country](a-deputy-lacked-its-planners-outputs.md) | Fixed |
 | [A deputy took over from a planner that was verifying a tree](a-deputy-took-over-from-a-live-planner.md) | Fixed |
 | [A long download that breaks off is not tried again](a-download-that-breaks-off-is-not-tried-again.md) | Fixed |
 | [A plan's two layers were refused where a drop stops short of its site](a-drop-that-stops-short-parted-a-plans-layers.md) | Fixed |
@@ -827,6 +828,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Small peers with a large batch start their presolves again and again](small-peers-restart-their-presolves.md) | Fixed |
 | [The checker rejected a sound dual ascent, and nobody knew why](sound-ascent-was-rejected.md) | Fixed |
 | [A solve that started from its own plan ended worse than that plan](start-from-a-plan-ends-worse.md) | Fixed |
+| [Tasks crowded a country's file off the slow links](tasks-crowded-a-file-off-its-links.md) | Fixed |
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |
 | [Tests paused a peer, and went on before it had stopped](tests-signal-a-peer-and-do-not-wait.md) | Fixed |
 | [The promise of throughput left out presolve, which is all of a real map's solve](the-fifth-promise-left-out-presolve.md) | Fixed |

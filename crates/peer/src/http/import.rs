@@ -4,7 +4,7 @@ use super::extract::{Parameters, json};
 use super::map_task::{Delivery, Done, Task, unavailable, write_json};
 use super::refusal::{Outcome, bad_input};
 use super::state::Shared;
-use super::{map_work, submit};
+use super::{map_work, receiving};
 use axum::body::Body;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -296,6 +296,6 @@ pub async fn import(
 ) -> Outcome<Response> {
     // First, so that no body waits in memory.
     let _turn = state.queues.for_an_import().await;
-    let (body, ..) = submit::receive(&state, body).await?;
+    let (body, ..) = receiving::receive(&state, body).await?;
     map_work::run(&state, Task::Import(delivery), [body.into()]).await.map(|reply| delivery.response(reply))
 }

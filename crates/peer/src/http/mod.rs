@@ -28,6 +28,7 @@ mod partials;
 mod peers;
 mod places;
 mod queues;
+mod receiving;
 mod refusal;
 mod releases;
 mod requests;
@@ -78,7 +79,7 @@ fn router(state: Arc<State>) -> Router {
     let closed = OpenApiRouter::new()
         .routes(routes!(ticket::issue))
         .routes(routes!(submit::submit, jobs::list))
-        .routes(routes!(partials::received))
+        .routes(routes!(receiving::received))
         .routes(routes!(jobs::read, jobs::forget))
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::set_priority))

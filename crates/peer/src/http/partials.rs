@@ -4,12 +4,9 @@
 
 use super::caller::credential;
 use super::refusal::{Outcome, bad_input};
-use super::state::Shared;
 use crate::lock;
 use crate::memory::Room;
-use api::{ErrorKind, Received, Serial, UPLOAD_HASH, UPLOAD_OFFSET};
-use axum::Json;
-use axum::extract::Path;
+use api::{ErrorKind, Serial, UPLOAD_HASH, UPLOAD_OFFSET};
 use axum::http::HeaderMap;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -42,16 +39,6 @@ pub struct Sink {
     pub room: Room,
 }
 
-/// How much of an upload this peer has
-#[utoipa::path(
-    get, path = "/v1/uploads/{hash}", params(("hash" = String, Path)),
-    responses((status = 200, body = Received), (status = "default", body = api::Error)),
-)]
-pub async fn received(state: Shared, Path(hash): Path<String>) -> Outcome<Json<Received>> {
-    let key = (credential(), hash.parse().map_err(bad_input)?);
-    Ok(Json(Received { bytes: lock(&state.uploads.partials.0).get(&key).map_or(0, |it| it.bytes.len()) }))
-}
-
 /// The hash of the whole body, and where in it this request begins.
 pub fn named(headers: &HeaderMap) -> Outcome<Option<(blake3::Hash, usize)>> {
     let text = |name| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
@@ -80,6 +67,10 @@ impl Partials {
             all.insert(key, Partial { bytes, turn: turn.clone(), room: None });
         }
         Ok(Sink { all, key, turn, must_match: offset > 0, most_kept, room })
+    }
+
+    pub fn received(&self, hash: blake3::Hash) -> usize {
+        lock(&self.0).get(&(credential(), hash)).map_or(0, |partial| partial.bytes.len())
     }
 
     pub fn drop_idle(&self) {

@@ -5,10 +5,10 @@ use super::extract::{JobPath, Parameters};
 use super::import::ImportReply;
 use super::map_task::{Delivery, Done, Inherited, Task};
 use super::map_work::{self, Job};
+use super::receiving;
 use super::refusal::{Outcome, bad_input};
 use super::settings::settings;
 use super::state::Shared;
-use super::submit;
 use api::{ErrorKind, job_name};
 use axum::body::Body;
 use axum::response::Response;
@@ -38,7 +38,7 @@ pub async fn what_if(
     body: Body,
 ) -> Outcome<Response> {
     let _turn = state.queues.for_an_import().await;
-    let (body, ..) = submit::receive(&state, body).await?;
+    let (body, ..) = receiving::receive(&state, body).await?;
     let view = unforgotten(&state, job).await?;
     let inputs = [body.into()].into_iter().chain(Job::inputs(&state, &view).await?);
     let settings = settings(&view.options)?;
