@@ -6,8 +6,9 @@
 
 1. How many bytes a second does a planner get out to its own site, and what fills the slow links?
 2. Does its death still lose work, and does a country with a longest route fit and run at all?
+3. With both new planners: what does a country wait for, what does its whole site's death cost, and how do small jobs fare beside it?
 
-Twelve machines of eight cores answered those, in 20 core-hours. [The timings](where-the-time-goes.md#the-third-run) are on the other page.
+Twelve machines of eight cores answered the first two, in 20 core-hours, and eighteen the third. [The timings](where-the-time-goes.md#the-third-run) are on the other page.
 
 ## Tasks on a slow link
 
@@ -35,7 +36,7 @@ Simulated (`sim/src/tests/feeding.rs`), with one change taken out at a time. The
 | All but the limit on outputs | 1.4 | 10.1, 63 | 11.1, 154 |
 | **All** | **1.4** | **10.1, 63** | **10.1, 107** |
 
-The first figure is 3.2 times what that build takes with no tasks, as it had been 2.2 times on the real machines. Sending outputs in turn changed nothing here, since the simulator's links drop nothing for 5 s. Real helpers abroad had each dropped up to 43 messages.
+The first figure is 3.2 times what that build takes with no tasks, where it had been twice on the real machines. Sending outputs in turn changed nothing here, since the simulator's links drop nothing for 5 s. Real helpers abroad had each dropped up to 43 messages.
 
 **A wrong guess.** We expected packets of 1,200 bytes to hold the planner to 40 MB/s at home, and let QUIC probe for 6,500. It sent 85 to 100 MB/s either way. The slow links gained 4%, but only because those test machines have jumbo frames between sites. It was not kept.
 
@@ -57,7 +58,7 @@ The old build was not run there again, so this is the likely cause of the 2,400 
 
 **Promises 2 and 5.** Nothing was lost, and promise 2 allows work to be repeated. Promise 5 was broken: the round had not ended 85 s after the death. [Its page](bugs/a-deputy-lacked-its-planners-outputs.md) has the tests.
 
-**The two more presolves.** One was the next deputy, as designed. The shortage has a plain cause: while an output is missing a planner runs that task itself, and so did its deputy. The last one missing is a city, and it ran with all the threads that it had asked of the fleet.
+**The two more presolves.** One was the next deputy, as designed. The shortage has a likely cause, which we found by reading: while an output is missing a planner runs that task itself, and so did its deputy. The last one missing is a city, and it ran with all the threads that it had asked of the fleet.
 A shortage then drops the presolve, and a third machine begins. With many helpers, a large job's planner now only waits for a long task. It runs one if three helpers have given it back, or none has taken any for 6 s. Its peak was 14.5 GB, for 19.
 
 ## A task's home
