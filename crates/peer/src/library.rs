@@ -82,7 +82,7 @@ impl Library {
         settings: &JobSettings,
         look: impl FnOnce(&[u8]) -> T,
     ) -> Result<(Loaded, T), api::Error> {
-        let (key, _room) = (key(packed, settings)?, self.room(bytes)?);
+        let (key, mut room) = (key(packed, settings)?, self.room(bytes)?);
         let text = Upload::unpack(packed)?;
         if let Some(loaded) = self.find(key) {
             return Ok((loaded, look(&text)));
@@ -93,7 +93,8 @@ impl Library {
         let _more = more.map(|all| self.room(all - bytes)).transpose()?;
         let copy = packed.to_vec();
         let again = Box::new(move || Upload::unpack(&copy).map_err(|error| Failure(error.message)));
-        let loaded = Loaded::parse_without_copy(&text, key.1, Some(again))
+        let loaded = room
+            .fill(|| Loaded::parse_without_copy(&text, key.1, Some(again)))
             .map_err(|failure| ErrorKind::BadInput.because(failure))?;
         if let Some(instance) = loaded.file() {
             self.add(Parsed {

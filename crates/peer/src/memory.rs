@@ -13,6 +13,7 @@ use api::ErrorKind;
 use protocol::{Event, Mib};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 
@@ -27,6 +28,9 @@ const PAGES_KEPT: Duration = Duration::from_secs(2);
 pub(crate) const SMALL_STEP: u64 = MIB;
 /// A job with such a step takes far more than the quicker allocator does.
 const LARGE_STEP: u64 = 8 * MIB;
+
+/// A smaller [`Room`] is filled within a second.
+const LEAST_WATCHED_ROOM: u64 = 512 * MIB;
 
 /// Of the limit. A user's requests may hold more, but give that up to whoever finds no room.
 const SHARE_FRACTION: u64 = 8;
@@ -235,6 +239,29 @@ impl Room {
         self.bytes
     }
 
+    /// For long work that fills it. What the process gains meanwhile is taken off, or that would count twice, and a
+    /// country's parse would seem to leave no room for anything else.
+    pub fn fill<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        if self.bytes < LEAST_WATCHED_ROOM {
+            return work();
+        }
+        let (all, before, (working, ended)) = (self.bytes, resident(), std::sync::mpsc::channel::<()>());
+        std::thread::scope(|scope| {
+            let watch = move || {
+                while ended.recv_timeout(WHILE_SHORT) == Err(RecvTimeoutError::Timeout) {
+                    let left = all.saturating_sub(resident().saturating_sub(before));
+                    self.memory.promised.fetch_add(left, Ordering::Relaxed);
+                    self.memory
+                        .promised
+                        .fetch_sub(std::mem::replace(&mut self.bytes, left), Ordering::Relaxed);
+                }
+            };
+            // With no thread for that, it errs on the safe side.
+            _ = std::thread::Builder::new().spawn_scoped(scope, watch);
+            (work(), drop(working)).0
+        })
+    }
+
     /// Leaves this one empty.
     pub fn hand_over(&mut self) -> Self {
         let mut other = self.memory.empty_room();
@@ -324,6 +351,19 @@ mod tests {
         // The last one pins the top of the heap.
         small_pieces.drain(..199_999);
         assert!(memory.take(100 * MIB).is_ok());
+    }
+
+    #[tokio::test]
+    async fn what_a_large_room_has_been_filled_with_counts_once() {
+        let _alone = WHOLE_PROCESS.lock().await;
+        let memory = Memory::new(1 << 40);
+        memory.take(600 * MIB).unwrap().fill(|| {
+            let filled = std::hint::black_box(vec![1u8; 200 << 20]);
+            let mut looks = (0..2000).inspect(|_| std::thread::sleep(WHILE_SHORT));
+            assert!(looks.any(|_| memory.promised() < 500 * MIB));
+            drop(filled);
+        });
+        assert_eq!(memory.promised(), 0);
     }
 
     #[test]

@@ -316,6 +316,12 @@ impl Pool {
                 }
                 slot.abort(out);
                 out.note(Note::Yielded { job: slot.job.to_string() });
+            } else if slot.state() == State::Standby
+                && self.deputies.duty() == Some(job.id)
+                && slot.task.told().is_some_and(|told| told.lacks_first_draft(job))
+            {
+                // Its first step may be waiting for outputs that went with the draft before.
+                slot.abort(out);
             } else if matches!(slot.state(), State::Active | State::Standby)
                 && let Some(told) = slot.task.told()
             {

@@ -1,5 +1,6 @@
 //! All that a worker may be doing, each with what the peer must remember of it.
 
+use crate::base::bookmark;
 use crate::base::message::Subtree;
 use crate::base::task::Means;
 use crate::truth::Job;
@@ -59,6 +60,12 @@ impl Told {
 
     pub fn knows(&mut self, draft: BlobId) {
         self.draft = Some(draft);
+    }
+
+    /// Whether it began at the beginning, and the job has a later draft.
+    pub fn lacks_first_draft(&self, job: &Job) -> bool {
+        let is_later = |id: BlobId| id != bookmark::pack(&[]).0;
+        !self.draft.is_some_and(is_later) && job.plans.draft().is_some_and(|(id, _)| is_later(id))
     }
 
     pub fn bring_up_to_date(&mut self, job: &Job) -> Vec<Order> {

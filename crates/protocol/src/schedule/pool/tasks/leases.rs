@@ -30,6 +30,12 @@ impl Helper {
         self.held.values().map(|lease| lease.threads).sum()
     }
 
+    /// Whether it has fewer than so many tasks for each thread. None waits for the threads of a wide one, which end late.
+    pub fn has_room(&self, depth: usize) -> bool {
+        let wide: usize = self.held.values().map(|lease| lease.threads).filter(|&it| it > 1).sum();
+        self.load() - wide < depth * self.threads.saturating_sub(wide)
+    }
+
     /// How well it would serve a task that wants so many threads: at once, and when its other tasks have ended.
     pub fn room_for(&self, threads: usize) -> (usize, usize) {
         (self.threads.saturating_sub(self.load()).min(threads), self.threads.min(threads))
@@ -81,4 +87,15 @@ impl Pace {
         let ratio = self.guessed.map_or(1.0, |[works, guesses]| works.div_duration_f64(guesses));
         Duration::try_from_secs_f64(guess.as_secs_f64() * ratio / threads as f64).ok()
     }
+}
+
+#[test]
+fn no_task_is_queued_for_the_threads_of_a_wide_one() {
+    let (mut helper, out) = (Helper { threads: 8, ..Helper::default() }, Outbox::for_test(0, 0));
+    helper.hold(&Task::new("city", Vec::new()).wanting(7), &out);
+    for window in ["a", "b", "c"] {
+        assert!(helper.has_room(3));
+        helper.hold(&Task::new(window, Vec::new()), &out);
+    }
+    assert!(!helper.has_room(3));
 }

@@ -58,8 +58,8 @@ impl Dispatch {
         let deepest =
             if self.pace.usual.is_some_and(|usual| usual < out.timing.beat) { TASKS_PER_THREAD } else { 1 };
         for depth in 1..=deepest {
-            for &(peer, threads) in &able {
-                while self.helpers[&peer].load() < depth * threads
+            for &(peer, _) in &able {
+                while self.helpers[&peer].has_room(depth)
                     && (depth == 1 || self.waiting.len() > all_threads)
                     && let Some(name) = self.next_for(peer, &mut slow, out)
                     && let Some(helper) = self.roomiest(name, peer, &able, out)
@@ -101,10 +101,8 @@ impl Dispatch {
     /// The helper that ran the last task on its place. It is worth a wait there, but not behind a wide task.
     fn home(&self, name: Name, able: &[(PeerId, usize)], out: &Outbox) -> Option<PeerId> {
         let open = self.open.get(&name).filter(|open| open.holders.is_empty())?;
-        let &(home, threads) = able.iter().find(|it| Some(it.0) == self.shipping.home(&open.task))?;
-        let helper = &self.helpers[&home];
-        let is_soon_free = helper.load() < 2 * threads && helper.held.values().all(|it| it.threads == 1);
-        ((helper.load() < threads || is_soon_free) && self.suits(&name, home, out)).then_some(home)
+        let &(home, _) = able.iter().find(|it| Some(it.0) == self.shipping.home(&open.task))?;
+        (self.helpers[&home].has_room(2) && self.suits(&name, home, out)).then_some(home)
     }
 
     /// The helper for a task that may want several threads, which is `first` unless another has more for it.
