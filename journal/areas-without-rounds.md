@@ -64,3 +64,17 @@ The capital's core is the exception to cheap borders. Four areas of 100,000 to 1
 | Outputs that a running task sends now and then | It needs the same affinity, and a change of the protocol. Nor could one machine then take turns among 500 open areas |
 | A warm start from the old LP, after a change of prices | Most of what a solver has done rests on reductions that the new prices void. Pinning made such starts rare |
 | Prices from the duals of an LP across the border | The solver's LP is on a reduced graph, so its duals do not hold on the file's |
+
+## Rehearsals
+
+| Change | Why, and what it gained |
+|---|---|
+| A slow border goes after two rounds of windows, not four | The third and the fourth hardly lowered what moves would gain (57, 38 and 30 million cents). Two rounds fewer leave the same loss, with 220 areas and not 302 |
+| No rehearsal ends for lack of time before its slow borders have gone | On 144 cores a round took the planner 4 s, and the first rehearsal ended before any merge. The borders then lost 0.07%, not 0.02%, and 2,190 areas began again |
+| It ends only after a round of wide windows, and every fourth round is one | With revenues, narrow windows went on finding crumbs of a million cents, while a wide one found 80 |
+| A wide window goes on over 20,000 idle vertices | The largest losses were villages 130 junctions from the border, which pay only if they are fed for nothing. Not timed alone |
+
+**Revenues with few exchanges remain the weak case.** A million premises with 70 exchanges were 0.13% open after 430 processor seconds and 0.10% after 660, nearly all of it at the borders.
+Their areas have 200,000 sites, and each new price sends the false entry to the next idle road, which takes a whole solve to find. With a reach, a million had 0.064% after 370.
+
+We tried first attempts of a third of the time, so that such moves would show sooner. Areas then began again before they had any bound, up to four times, and both kinds were slower.

@@ -9,7 +9,7 @@ use crate::tuning::{
 use crate::watershed::Area;
 use search::Cost;
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Pace {
@@ -70,7 +70,7 @@ impl Pace {
         let share = REHEARSAL_PER_SLICE[usize::from(self.rehearsals > 0)];
         let time = LEAST_TIME.max(self.slice.mul_f64(share));
         let patience = MOST_WINDOW_PATIENCE.min(1 + 2 * self.rehearsals);
-        Terms { until: Instant::now() + time, tolerance, patience, most_sites: self.most_sites }
+        Terms { time, tolerance, patience, most_sites: self.most_sites }
     }
 
     pub fn first(&self, area: Area, sites: usize, all: Threads) -> Allowance {

@@ -18,7 +18,7 @@ use crate::tuning::{
 };
 use crate::{opening, regret};
 use rayon::ThreadPool;
-use search::{Context, Cost, Failure, Presolved, Slice, WORKER_STACK_BYTES};
+use search::{Context, Cost, Failure, Presolved, Slice};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
@@ -65,7 +65,7 @@ impl Planner {
         pool: &ThreadPool,
         limits: Limits,
     ) -> Result<Option<Self>, Failure> {
-        read_beside(&instance);
+        let showing = Showing::new(instance.clone());
         let (born, settings, all) = (Instant::now(), settings(&instance), threads(context, pool).all);
         let map = Map::new(instance);
         let Some(forest) = opening::first_plan(&map, settings, context, pool)? else { return Ok(None) };
@@ -80,7 +80,8 @@ impl Planner {
         if largest == 0 || largest as f64 > limits.most_share * sites.iter().sum::<usize>() as f64 {
             return Ok(None);
         }
-        let mut own = Self::new(division, None, Pace::new(&sites, all, most_sites, limits.haste), limits);
+        let mut own =
+            Self::new(division, showing, None, Pace::new(&sites, all, most_sites, limits.haste), limits);
         own.born = born;
         pool.install(|| own.rehearse(own.division.forest.cost() / COST_PER_FIRST_TEMPTATION));
         Ok(Some(own))
@@ -92,7 +93,7 @@ impl Planner {
         pool: &ThreadPool,
         limits: Limits,
     ) -> Result<Self, Failure> {
-        read_beside(&instance);
+        let showing = Showing::new(instance.clone());
         let settings = settings(&instance);
         pool.install(|| {
             let (division, mut partition, wishes) = bookmark.open(Map::new(instance))?;
@@ -101,11 +102,17 @@ impl Planner {
                 partition.shown.fill(None);
             }
             let bounding = Bounding::new(&division, partition, wishes, settings);
-            Ok(Self::new(division, Some(bounding), bookmark.pace, limits))
+            Ok(Self::new(division, showing, Some(bounding), bookmark.pace, limits))
         })
     }
 
-    fn new(division: Division, bounding: Option<Bounding>, pace: Pace, limits: Limits) -> Self {
+    fn new(
+        division: Division,
+        showing: Showing,
+        bounding: Option<Bounding>,
+        pace: Pace,
+        limits: Limits,
+    ) -> Self {
         Self {
             instance: division.map.instance.clone(),
             division,
@@ -113,7 +120,7 @@ impl Planner {
             rehearsal: None,
             unadopted: Vec::new(),
             pace,
-            showing: Showing::default(),
+            showing,
             reviewing: Chore::default(),
             is_bounded: false,
             marked: Instant::now(),
@@ -205,7 +212,7 @@ impl Planner {
     fn show(&mut self, at_once: bool, context: &mut dyn Context, pool: &ThreadPool) -> Result<(), Failure> {
         self.showing.offer(&self.division, at_once, context);
         let Some(bounding @ Bounding { partition, .. }) = &self.bounding else { return Ok(()) };
-        if self.showing.raise_bound((&self.instance, partition), at_once, context, pool)? {
+        if self.showing.raise_bound(partition, at_once, context, pool)? {
             let (cost, own_gaps, untried) =
                 (self.division.forest.cost(), partition.own_gaps(), bounding.untried());
             let open = partition.areas().filter(|it| it.1.is_open()).count();
@@ -334,12 +341,4 @@ fn settings(instance: &steiner::Instance) -> Settings {
 
 fn threads(context: &dyn Context, pool: &ThreadPool) -> Threads {
     Threads { all: pool.current_num_threads() + context.helpers(), here: pool.current_num_threads() }
-}
-
-/// The checker takes seconds to read a large file. If there is no thread for that, its first use reads it.
-fn read_beside(instance: &Arc<steiner::Instance>) {
-    let instance = instance.clone();
-    _ = std::thread::Builder::new()
-        .stack_size(WORKER_STACK_BYTES)
-        .spawn(move || drop(instance.checkers_reading()));
 }

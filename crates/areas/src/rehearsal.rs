@@ -10,7 +10,7 @@ use crate::round::Outputs;
 use crate::subtours::distinct;
 use crate::task::{self, Hint, Order, Solved};
 use crate::tuning::{
-    JOINT_HOPS, PRICED_ROUNDS, QUIET_ROUNDS, SPOT_HOPS, STRIP_HOPS, STUBBORN_ROUNDS, WINDOW_TIME,
+    JOINT, PRICED_ROUNDS, ROUNDS_PER_STRIP, Reach, SPOT, STRIP, STUBBORN_ROUNDS, TIME_PER_STALL, WINDOW_TIME,
 };
 use crate::watershed::Area;
 use crate::window::Window;
@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use search::Cost;
 use search::tasks::{Block, Task};
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
 pub struct Rehearsal {
@@ -26,7 +26,10 @@ pub struct Rehearsal {
     is_joint: bool,
     /// Where a move may pay, that no wide window has looked at since.
     unseen: Vec<Vertex>,
+    /// The last round had wide windows round all of that.
+    was_wide: bool,
     terms: Terms,
+    began: Instant,
     /// What the moves of each round would have gained, had no prices stopped them. The bound loses about that.
     temptations: Vec<Cost>,
     /// Once merges have begun.
@@ -34,8 +37,8 @@ pub struct Rehearsal {
 }
 
 pub struct Terms {
-    /// It ends at this time, or once its moves gain no more than `tolerance`.
-    pub until: Instant,
+    /// It ends after this time, but not before slow borders have gone. Or else once its moves gain no more than `tolerance`.
+    pub time: Duration,
     pub tolerance: Cost,
     /// So many times the least time of a window.
     pub patience: u32,
@@ -52,31 +55,43 @@ pub struct Note {
 struct Wish {
     area: Option<Area>,
     seeds: Vec<Vertex>,
-    hops: usize,
+    reach: Reach,
     conflict: Option<Conflict>,
 }
 
 impl Wish {
-    fn new(area: Option<Area>, seeds: Vec<Vertex>, hops: usize) -> Self {
-        Self { area, seeds, hops, conflict: None }
+    fn new(area: Option<Area>, seeds: Vec<Vertex>, reach: Reach) -> Self {
+        Self { area, seeds, reach, conflict: None }
     }
 }
 
 impl Rehearsal {
     pub fn new(is_joint: bool, terms: Terms) -> Self {
-        Self { is_joint, unseen: Vec::new(), terms, temptations: Vec::new(), room: None }
+        Self {
+            is_joint,
+            unseen: Vec::new(),
+            was_wide: false,
+            terms,
+            began: Instant::now(),
+            temptations: Vec::new(),
+            room: None,
+        }
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.temptations.last().is_some_and(|&gain| gain < self.terms.tolerance)
     }
 
     fn is_over(&self) -> bool {
-        let is_small = |last: &[Cost; QUIET_ROUNDS]| last.iter().all(|&gain| gain < self.terms.tolerance);
         let mut least =
             self.temptations.rchunks_exact(STUBBORN_ROUNDS).map(|rounds| rounds.iter().min().copied());
         let has_stalled =
             least.next().flatten().zip(least.next().flatten()).is_some_and(|(now, before)| now > before / 2);
         // With no tolerance the areas are all closed, and have nothing better to do.
-        has_stalled && self.terms.tolerance > 0
-            || self.temptations.last_chunk().is_some_and(is_small)
-            || Instant::now() >= self.terms.until
+        let has_lasted = self.began.elapsed() * TIME_PER_STALL > self.terms.time;
+        has_stalled && has_lasted && self.terms.tolerance > 0
+            || self.was_wide && self.is_quiet()
+            || self.began.elapsed() >= self.terms.time && self.temptations.len() > STUBBORN_ROUNDS
     }
 
     /// The next round's tasks. There are none once no window has anything left to find.
@@ -84,24 +99,20 @@ impl Rehearsal {
     pub fn tasks(&mut self, division: &mut Division, settings: Settings) -> Vec<(Task, Note)> {
         let mut wishes = if std::mem::take(&mut self.is_joint) {
             let seeds = by_area(division, distinct(division.stirred.iter().copied()));
-            seeds.into_values().map(|seeds| Wish::new(None, seeds, JOINT_HOPS)).collect()
+            seeds.into_values().map(|seeds| Wish::new(None, seeds, JOINT)).collect()
         } else if self.is_over() {
             division.stirred.append(&mut self.unseen);
             Vec::new()
         } else {
             self.relaxed_wishes(division)
         };
-        let joint = |it: Conflict| Wish {
-            area: None,
-            seeds: it.vertices.clone(),
-            hops: JOINT_HOPS,
-            conflict: Some(it),
-        };
+        let joint =
+            |it: Conflict| Wish { area: None, seeds: it.vertices.clone(), reach: JOINT, conflict: Some(it) };
         wishes.extend(division.conflicts.drain(..).map(joint));
         let (division, settings) = (&*division, settings.with_assurance(Assurance::Plain));
         let patience = self.terms.patience;
-        let tasks = |Wish { area, seeds, hops, mut conflict }| {
-            let windows = division.scene(area).around(&seeds, hops, conflict.is_none());
+        let tasks = |Wish { area, seeds, reach, mut conflict }| {
+            let windows = division.scene(area).around(&seeds, reach, conflict.is_none());
             windows.into_iter().map(move |(subproblem, window)| {
                 let time_limit = (WINDOW_TIME.0 + WINDOW_TIME.1 * subproblem.site_count() as u32) * patience;
                 let order = Order { settings, attempt: patience };
@@ -114,15 +125,16 @@ impl Rehearsal {
     }
 
     /// An area gets narrow windows round its latest changes until those find nothing, and then wide ones round all.
+    /// Narrow ones can go on finding crumbs, so now and then all areas get wide ones.
     fn relaxed_wishes(&mut self, division: &mut Division) -> Vec<Wish> {
         let stirred = distinct(division.stirred.drain(..));
-        let spots = by_area(division, stirred.clone());
+        self.was_wide = self.is_quiet() || self.temptations.len() % ROUNDS_PER_STRIP == ROUNDS_PER_STRIP - 1;
+        let spots = if self.was_wide { BTreeMap::new() } else { by_area(division, stirred.clone()) };
         let unseen = distinct(self.unseen.drain(..).chain(stirred)).into_iter();
         let (waiting, due) = unseen.partition(|&vertex| spots.contains_key(&division.watershed.area(vertex)));
         self.unseen = waiting;
-        let strips =
-            by_area(division, due).into_iter().map(|(area, it)| Wish::new(Some(area), it, STRIP_HOPS));
-        let spots = spots.into_iter().map(|(area, seeds)| Wish::new(Some(area), seeds, SPOT_HOPS));
+        let strips = by_area(division, due).into_iter().map(|(area, it)| Wish::new(Some(area), it, STRIP));
+        let spots = spots.into_iter().map(|(area, seeds)| Wish::new(Some(area), seeds, SPOT));
         spots.chain(strips).collect()
     }
 
@@ -147,7 +159,7 @@ impl Rehearsal {
         }
         let is_relaxed = all.iter().any(|&(_, is_relaxed)| is_relaxed);
         let tempted = division.learn(all);
-        self.temptations.extend(is_relaxed.then_some(tempted));
+        self.temptations.extend((is_relaxed || self.was_wide).then_some(tempted));
         division.merge(&Vec::from_iter(lasting.iter().filter_map(|conflict| division.sides(conflict))));
         if self.temptations.len() >= PRICED_ROUNDS {
             let room = || Room::new(&division.map, &division.watershed, self.terms.most_sites);

@@ -6,7 +6,9 @@ use crate::plan;
 use crate::tuning::{GAP_PER_URGENT_GAIN, LEAST_WAIT, WAIT_PER_WORK};
 use proof::FileHashes;
 use rayon::ThreadPool;
-use search::{Context, Cost, Failure, Instance as _};
+use search::{Context, Cost, Failure, Instance as _, WORKER_STACK_BYTES};
+use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 /// Work that is repeated, and must leave the planner most of its time.
@@ -26,8 +28,10 @@ impl Chore {
     }
 }
 
-#[derive(Default)]
 pub struct Showing {
+    instance: Arc<steiner::Instance>,
+    /// The checker takes half a minute to read a country. If there is no thread for that, its first use reads it.
+    reading: Option<JoinHandle<()>>,
     /// In each region, the areas that have shown the most. So the bound never waits for one that has begun again.
     best: Option<Partition>,
     made: FileHashes,
@@ -40,6 +44,13 @@ pub struct Showing {
 }
 
 impl Showing {
+    pub fn new(instance: Arc<steiner::Instance>) -> Self {
+        let (read, builder) = (instance.clone(), std::thread::Builder::new().stack_size(WORKER_STACK_BYTES));
+        let reading = builder.spawn(move || drop(read.checkers_reading())).ok();
+        let (best, made, cost, bound, offering, mixing, checking) = Default::default();
+        Self { instance, reading, best, made, cost, bound, offering, mixing, checking }
+    }
+
     pub fn bound(&self) -> Cost {
         self.bound
     }
@@ -71,17 +82,22 @@ impl Showing {
     /// The bound likewise. Returns whether it has risen.
     pub fn raise_bound(
         &mut self,
-        (instance, partition): (&steiner::Instance, &Partition),
+        partition: &Partition,
         at_once: bool,
         context: &mut dyn Context,
         pool: &ThreadPool,
     ) -> Result<bool, Failure> {
+        if !at_once && self.reading.as_ref().is_some_and(|it| !it.is_finished()) {
+            return Ok(false);
+        }
         if at_once || self.mixing.is_due(true) && self.checking.is_due(true) {
             pool.install(|| self.keep(partition));
         }
         let Some(best) = &self.best else { return Ok(false) };
-        let bound = best.bound();
-        if bound <= self.bound || !(at_once || self.checking.is_due(self.is_urgent(bound - self.bound))) {
+        let (instance, bound) = (&self.instance, best.bound());
+        // While an area counts for nothing, the bound says little.
+        let is_urgent = || self.is_urgent(bound - self.bound) && best.areas().all(|it| it.1.attempts > 0);
+        if bound <= self.bound || !(at_once || self.checking.is_due(is_urgent())) {
             return Ok(false);
         }
         let check = || plan::checked_bound(instance, &best.division, &best.receipts(), &mut self.made);

@@ -4,10 +4,9 @@ use crate::map::Vertex;
 use crate::subproblem::Subproblem;
 use local::{Options, Run};
 use proof::AreaReceipt;
-use search::{Archive, Cost, Failure, Instance as _};
+use search::{Archive, Cost, Failure, Instance as _, Tape};
 use serde::{Deserialize, Serialize};
-use std::io::{self, Write};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
@@ -29,7 +28,7 @@ pub struct Solver {
     subproblem: Subproblem,
     instance: Arc<steiner::Instance>,
     run: Run,
-    archive: Option<(Archive, Fragments)>,
+    archive: Option<(Archive, Tape)>,
     pub age: Duration,
 }
 
@@ -53,8 +52,7 @@ impl Solver {
         let (began, file) =
             (Instant::now(), [subproblem.start(start), subproblem.file().into_bytes()].concat());
         let Ok(instance) = steiner::Instance::parse(&file, settings).map(Arc::new) else { return Ok(None) };
-        let fragments = (settings.assurance == Assurance::Certify).then(Fragments::default);
-        let archive = fragments.map(|fragments| (Archive::new(fragments.clone(), u64::MAX), fragments));
+        let archive = (settings.assurance == Assurance::Certify).then(Archive::in_memory);
         let options = Options { threads, ..Options::default() };
         let run = Run::new(instance.clone(), &options, None, archive.clone().map(|it| it.0), None)?;
         Ok(Some(Self { subproblem, instance, run, archive, age: began.elapsed() }))
@@ -94,8 +92,7 @@ impl Solver {
             |area: Arc<_>| AreaReceipt::issue(self.subproblem.file().as_bytes(), &area, view.lower_bound);
         let mut certificate = self.run.preamble(&|| !interrupted())?.unwrap_or_default();
         if let Some((archive, fragments)) = self.archive.as_ref().filter(|_| !certificate.is_empty()) {
-            let fragments = fragments.0.lock().unwrap_or_else(PoisonError::into_inner);
-            certificate.extend(&fragments[archive.start() as usize..]);
+            certificate.extend(fragments.since(archive.start()));
         }
         Ok(Solved {
             cost: self.subproblem.cost(&parents),
@@ -105,18 +102,5 @@ impl Solver {
             certificate,
             age: self.age,
         })
-    }
-}
-
-#[derive(Clone, Default)]
-struct Fragments(Arc<Mutex<Vec<u8>>>);
-
-impl Write for Fragments {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner).write(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

@@ -57,11 +57,14 @@ pub const MOST_WINDOW_PATIENCE: u32 = 5;
 
 /// The first rehearsal, and any other, takes at most this share of the time of all first attempts.
 pub const REHEARSAL_PER_SLICE: [f64; 2] = [1.0, 1.5];
-/// It ends sooner, after so many rounds whose moves gain less than this part of the least loss that starts one.
+/// It ends sooner, after a round of wide windows whose moves gain less than this part of the least loss that starts one.
 /// In the first, whose work the areas' plans partly undo, it is a part of the cost.
-pub const QUIET_ROUNDS: usize = 2;
 pub const LOSS_PER_TEMPTATION: Cost = 3;
 pub const COST_PER_FIRST_TEMPTATION: Cost = 20_000;
+/// One round in so many has wide windows everywhere.
+pub const ROUNDS_PER_STRIP: usize = 4;
+/// One whose gains do not fall goes on for this part of its time.
+pub const TIME_PER_STALL: u32 = 4;
 /// So many begin with windows of the true problem along all borders.
 pub const JOINT_REHEARSALS: u32 = 2;
 /// For a cancel, during the planner's own long steps.
@@ -81,14 +84,22 @@ pub const GAP_PER_URGENT_GAIN: Cost = 8;
 /// A bookmark crosses the slow links.
 pub const MARK_EVERY: Duration = Duration::from_secs(15);
 /// A border that still has moves after so many rounds of windows is cheaper to give up than to price.
-pub const PRICED_ROUNDS: usize = 4;
+pub const PRICED_ROUNDS: usize = 2;
 /// After so many it goes though its area gets so many times too large. Rehearsals that do not halve their gains in so many end.
-pub const STUBBORN_ROUNDS: usize = 8;
+pub const STUBBORN_ROUNDS: usize = 6;
 pub const STUBBORN_GROWTH: usize = 4;
-/// Streets round the latest changes, round all changes, and round a border or a conflict in the true problem.
-pub const SPOT_HOPS: usize = 3;
-pub const STRIP_HOPS: usize = 9;
-pub const JOINT_HOPS: usize = 6;
+/// Of a window, from its seeds.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    /// In streets.
+    pub hops: usize,
+    /// So many idle vertices beyond those. A false entry can tempt an area to serve a far village.
+    pub hinterland: usize,
+}
+/// Round the latest changes, round all changes, and round a border or a conflict in the true problem.
+pub const SPOT: Reach = Reach { hops: 3, hinterland: 0 };
+pub const STRIP: Reach = Reach { hops: 9, hinterland: 20_000 };
+pub const JOINT: Reach = Reach { hops: 6, hinterland: 0 };
 /// An idle street has few sites, so a window can afford more of them.
 pub const IDLE_STREETS_PER_HOP: usize = 3;
 /// Places that lie apart share a window until it has so many vertices, and a round waits for none of more than so many.

@@ -4,10 +4,11 @@ use crate::forest::{Change, Forest};
 use crate::map::{MUST, Map, NONE, Vertex};
 use crate::subproblem::{ROOT, Site, Subproblem};
 use crate::subtours::{Pool, distinct, holds};
-use crate::tuning::{IDLE_STREETS_PER_HOP, OVERLAP_HOPS, WINDOW_VERTICES};
+use crate::tuning::{IDLE_STREETS_PER_HOP, OVERLAP_HOPS, Reach, WINDOW_VERTICES};
 use crate::watershed::{Area, Borders};
 use rustc_hash::{FxHashMap, FxHashSet};
 use search::Cost;
+use std::collections::VecDeque;
 
 /// What windows are cut from.
 #[derive(Clone, Copy)]
@@ -72,10 +73,17 @@ impl Scene<'_> {
 
     /// Only what is within so many streets of the seeds may be laid, or change its drop. The ways from there to the
     /// exchanges may be cut too, or fed from their other end.
-    /// If it `may_part`, places that lie apart get windows of their own.
-    pub fn around(&self, seeds: &[Vertex], hops: usize, may_part: bool) -> Vec<(Subproblem, Window)> {
-        let free = self.near(seeds, hops);
-        let parts = if may_part { self.parts(free) } else { vec![free] };
+    /// So may the nearest of the idle land beyond, of up to `hinterland` vertices. If it `may_part`, places that lie apart get windows of their own.
+    pub fn around(
+        &self,
+        seeds: &[Vertex],
+        Reach { hops, hinterland }: Reach,
+        may_part: bool,
+    ) -> Vec<(Subproblem, Window)> {
+        let mut parts =
+            if may_part { self.parts(self.near(seeds, hops)) } else { vec![self.near(seeds, hops)] };
+        let share = hinterland / parts.len().max(1);
+        parts.iter_mut().for_each(|free| self.add_hinterland(free, share));
         parts.iter().map(|free| self.with_ways_in(free)).collect()
     }
 
@@ -98,6 +106,17 @@ impl Scene<'_> {
         let free =
             |part: Vec<_>| if is_cut { self.near(&part, OVERLAP_HOPS) } else { part.into_iter().collect() };
         parts.into_iter().map(free).collect()
+    }
+
+    fn add_hinterland(&self, free: &mut FxHashSet<Vertex>, count: usize) {
+        let is_idle = |vertex: &Vertex| !self.forest.is_laid(*vertex);
+        let rim = free.iter().copied().filter(|it| count > 0 && is_idle(it) && !self.map.is_group(*it));
+        let (mut due, most) = (VecDeque::from(distinct(rim)), free.len() + count);
+        while let Some(vertex) = due.pop_front().filter(|_| free.len() < most) {
+            for next in self.neighbours(vertex).filter(|it| is_idle(it) || self.map.is_group(*it)) {
+                due.extend((free.insert(next) && !self.map.is_group(next)).then_some(next));
+            }
+        }
     }
 
     fn with_ways_in(&self, free: &FxHashSet<Vertex>) -> (Subproblem, Window) {
