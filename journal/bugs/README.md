@@ -675,6 +675,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [While a large site returned, its relays were made keepers and then replaced again](a-returning-site-changed-its-keepers-twice.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
 | [Where memory was full, an easy job that had just made its plan could wait for minutes](a-search-that-is-sent-away-leaves-the-lines.md) | Fixed |
+| [Once all lists of machines agreed, a misspelt name got 503 for ever](a-settled-fleet-could-not-call-a-name-misspelt.md) | Fixed |
 | [A peer that was too small to read a job's file could not list its edges](a-small-peer-lists-no-edges.md) | Fixed |
 | [A small peer refused a job's variant or plan for good, though a larger one would serve it](a-small-peer-refused-a-variant-for-good.md) | Fixed |
 | [A small upload waited behind a batch](a-small-upload-waited-behind-a-batch.md) | Fixed |

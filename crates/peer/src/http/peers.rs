@@ -198,7 +198,7 @@ fn answer(machines: &Machines, question: &[u8]) -> Option<Vec<u8>> {
     let (digest, news): ([u8; 32], Entries) = postcard::from_bytes(question).ok()?;
     let wants_list = news.is_empty() && digest != machines.digest();
     machines.merge_removals(news);
-    postcard::to_stdvec(&wants_list.then(|| machines.all())?).ok()
+    postcard::to_stdvec(&if wants_list { machines.all() } else { Entries::new() }).ok()
 }
 
 /// Whenever the list changes, or a machine dies or returns.
@@ -220,4 +220,12 @@ async fn keep_saved(state: Arc<State>) {
 async fn save(state: &State) -> bool {
     let machines = state.machines.clone();
     matches!(tokio::task::spawn_blocking(move || machines.save()).await, Ok(Ok(())))
+}
+
+#[test]
+fn a_peer_with_the_same_list_says_so() {
+    let data = tempfile::tempdir().unwrap();
+    let machines = Machines::open(data.path());
+    let question = postcard::to_stdvec(&(machines.digest(), Entries::new())).unwrap();
+    assert!(postcard::from_bytes::<Entries>(&answer(&machines, &question).unwrap()).unwrap().is_empty());
 }
