@@ -181,7 +181,7 @@ impl BranchAndCut {
     }
 
     fn is_swept(&self, graph: &Graph) -> bool {
-        self.settings.uses(Technique::Sweeps) && Size::of(graph).is_fine_mesh()
+        self.settings.uses(Technique::Sweeps) && Size::of(graph).is_swept()
     }
 
     fn first_relaxation(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> CutLp {
