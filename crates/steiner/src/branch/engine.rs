@@ -11,7 +11,10 @@ use crate::bound::{cover, flow::Flow, parents, star::Stars};
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::part::{Part, Size};
-use crate::tuning::{FLOW_MOST_POTENTIALS, GUESS_FLOW, GUESS_PARENTS_DENSITY, GUESS_SWEEPS_PER_EDGE, GUESS_VIRTUAL_PER_TERMINAL, GUESS_VIRTUAL_START};
+use crate::tuning::{
+    FLOW_MOST_POTENTIALS, GUESS_FLOW, GUESS_PARENTS_DENSITY, GUESS_SWEEPS_PER_EDGE,
+    GUESS_VIRTUAL_PER_TERMINAL, GUESS_VIRTUAL_START,
+};
 use crate::{Settings, Technique, ladder};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;

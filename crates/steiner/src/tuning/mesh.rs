@@ -16,18 +16,22 @@ pub(crate) const SWEEP_FIRST_CREEP: f64 = 0.01;
 pub(crate) const SWEEP_CREEP_FACTOR: f64 = 0.78;
 pub(crate) const SWEEP_LAST_CREEP: f64 = 2e-6;
 /// Sweeps give way to the endgame once the gap is this share of the usual cost of an arc.
-pub(crate) const SWEEP_ENDGAME_GAP: f64 = 0.15;
+pub(crate) const SWEEP_ENDGAME_GAP: f64 = 0.3;
 /// Or once they have run out, if this share of the edges is left.
 pub(crate) const SWEEP_ENDGAME_EDGE_SHARE: f64 = 0.5;
 /// Below this, a round ends with a supple run, and the next begins with zero-half cuts.
 pub(crate) const SWEEP_LATE_CREEP: f64 = 1e-3;
-/// The sweeps of a run, and the runs of a round. The first round has twice as many, since it needs no flows.
-pub(crate) const SWEEPS_PER_RUN: usize = 24;
-pub(crate) const SWEEP_RUNS_PER_ROUND: u32 = 4;
+/// The sweeps of a stiff run and of a supple one, and the runs of the first round and of the others.
+pub(crate) const SWEEPS_PER_RUN: [usize; 2] = [32, 16];
+pub(crate) const SWEEP_RUNS_PER_ROUND: [u32; 2] = [8, 6];
+/// The creep waits at so many times the square of the gap for each sink, in usual arcs. Otherwise the long cuts would
+/// never get their prices. A round takes back this share of its runs at most, since the gap may be the tree's.
+pub(crate) const SWEEP_CREEP_PER_GAP: f64 = 1000.0;
+pub(crate) const SWEEP_MOST_REWOUND: f64 = 0.6;
 /// On several threads it goes on for up to so many while its last round is judged. They count as one.
 pub(crate) const SWEEP_MOST_RUNS_AHEAD: u32 = 3;
 /// The stiffness starts at so many times the usual cost of an arc in use, and goes with this power of the creep.
-pub(crate) const SWEEP_FIRST_STIFFNESS: f64 = 1.5;
+pub(crate) const SWEEP_FIRST_STIFFNESS: f64 = 2.0;
 pub(crate) const SWEEP_STIFFNESS_POWER: f64 = 0.3;
 /// Below this creep the long cuts have their prices, and it goes with this power more.
 pub(crate) const SWEEP_SETTLED_CREEP: f64 = 3e-4;
@@ -58,7 +62,7 @@ pub(crate) const SWEEP_CALM_LACK: f32 = 0.02;
 pub(crate) const SWEEP_ARCS_PER_REST: usize = 48;
 pub(crate) const SWEEP_LONGEST_PERIOD: usize = 8;
 /// Flows and growths let a cut fall short by so many times the root of the creep.
-pub(crate) const SWEEP_FLOW_LEEWAY: f64 = 1.5;
+pub(crate) const SWEEP_FLOW_LEEWAY: f64 = 2.2;
 pub(crate) const SWEEP_GROWTH_LEEWAY: f64 = 0.4;
 /// They widen a tight arc by so many times that root, and one whose reduced cost is this share of the stiffness not at all.
 pub(crate) const SWEEP_FLOW_WIDENING: f64 = 0.4;
@@ -90,7 +94,7 @@ pub(crate) const MESH_ASCENT_WORK_PER_EDGE: u64 = 10_000;
 /// In late rounds, a sink whose last growth found no cut has one with this chance.
 pub(crate) const GROWTH_RETRY_CHANCE: f64 = 0.3;
 /// A growth round a sink takes in so many vertices, and yields up to so many cuts.
-pub(crate) const GROWTH_VERTICES: usize = 150;
+pub(crate) const GROWTH_VERTICES: usize = 100;
 pub(crate) const GROWTH_MOST_CUTS: usize = 5;
 /// A vertex's merit falls by this with each arc from the start, and each arc counts as this much wider in it.
 pub(crate) const GROWTH_HOP_DEMERIT: f32 = 0.04;
@@ -102,12 +106,14 @@ pub(crate) const MENDING_VERTICES: usize = 12;
 /// Half of them are twice as large, and so on, up to the length of the cut.
 pub(crate) const MENDING_MOST_DOUBLINGS: u32 = 7;
 /// For each edge, its work before a run.
-pub(crate) const MENDING_WORK_PER_EDGE: u64 = 170;
+pub(crate) const MENDING_WORK_PER_EDGE: u64 = 120;
 /// What the scheduler takes such a root to need. Longer extensions would not repay their work.
 pub(crate) const GUESS_SWEEPS_PER_EDGE: f64 = 16_000.0;
 /// It gives way to the reductions once only this share of the idle edges is left. The next root starts cold.
 pub(crate) const SWEEP_DECIDED_IDLE_SHARE: f64 = 0.2;
 /// Or this share, after its last round. Gradient steps and branching are slow on what would be left.
 pub(crate) const SWEEP_LAST_IDLE_SHARE: f64 = 0.8;
+/// After so many trees that follow the values, only the search of the support still gains.
+pub(crate) const SWEEP_MOST_ROUNDINGS: usize = 2;
 /// The support is searched after each late round, for this share of its work.
 pub(crate) const SWEEP_SUPPORT_SHARE: f64 = 0.08;

@@ -19,8 +19,9 @@ use crate::tuning::{
 };
 
 pub(super) fn chains_of(digraph: &mut Digraph, feeds: bool) -> Option<Chains> {
-    let chains = (digraph.is_swept || digraph.with_prizes.is_some() || 2 * digraph.leaf_count() > digraph.sinks.len())
-        .then(|| Chains::new(digraph, feeds))?;
+    let chains =
+        (digraph.is_swept || digraph.with_prizes.is_some() || 2 * digraph.leaf_count() > digraph.sinks.len())
+            .then(|| Chains::new(digraph, feeds))?;
     // The reductions leave each dead end that crosses a rim.
     if chains.are_long() {
         digraph.close_dead_ends();

@@ -10,7 +10,8 @@ use crate::graph::Graph;
 use crate::heuristic::{self, Tree};
 use crate::lp::CutLp;
 use crate::tuning::{
-    LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, SAMPLES_SHARE, STREETS_SHORTFALL, WORK_PER_VISIT,
+    LOCAL_SEARCH_WORK_PER_EDGE, LP_WORK_PER_ROUNDING, SAMPLES_SHARE, STREETS_SHORTFALL, SWEEP_MOST_ROUNDINGS,
+    WORK_PER_VISIT,
 };
 use crate::{Settings, Technique};
 use search::Cost;
@@ -37,6 +38,7 @@ impl Heuristic for Paths {
     fn is_due(&self, input: Input, _: Cost) -> bool {
         let is_early = input.relaxation.is_along_streets() && input.relaxation.shortfall > STREETS_SHORTFALL;
         (self.calls == 0 || !is_early)
+            && (self.calls < SWEEP_MOST_ROUNDINGS || !input.relaxation.is_well_swept())
             && input.earned >= LP_WORK_PER_ROUNDING * WORK_PER_VISIT * input.graph.edges().len() as u64
     }
 

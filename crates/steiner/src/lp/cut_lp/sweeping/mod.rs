@@ -1,6 +1,6 @@
 //! The rounds of a fine mesh's root, in which sweeps of projections stand in for the gradient steps.
 //!
-//! The creep is their clock. It shrinks with each run, and the stiffness and all tolerances follow it. Should it run out
+//! The creep is their clock. It shrinks with each run, and the stiffness and all tolerances follow it. It waits for a gap that lags. Should it run out
 //! before the root has ruled out much of the mesh, the gradient steps take over. See `journal/sweeps.md`.
 
 mod clock;
@@ -85,11 +85,15 @@ impl CutLp {
             let violated = self.seek(violated, effort);
             self.add(violated);
         }
-        let is_due = matches!(self.round, Round::Separated(_));
+        let (is_due, is_new) = (matches!(self.round, Round::Separated(_)), self.widened_values().is_some());
         let Some((mut mesh, mut runs)) = is_due.then(|| self.take_mesh(effort)).flatten() else {
             return false;
         };
-        let (all, size) = (SWEEP_RUNS_PER_ROUND << u32::from(self.rounds == 0), self.usual_size());
+        let (all, size) = (SWEEP_RUNS_PER_ROUND[usize::from(self.rounds > 0)], self.usual_size());
+        if is_new && self.rounds > 1 {
+            self.creep =
+                Clock { creep: self.creep, size }.rewound(self.last_gap / self.digraph.sinks.len() as f64);
+        }
         while runs < all && !effort.interrupted() {
             // They need values with little noise.
             let is_calm = self.creep < SWEEP_SETTLED_CREEP / 2.0 && runs == SWEEP_ZERO_HALF_RUN;

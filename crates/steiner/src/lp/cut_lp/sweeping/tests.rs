@@ -76,6 +76,31 @@ fn every_cut_parts_its_sink_from_the_root_while_arcs_die_and_vertices_are_decide
 }
 
 #[test]
+fn sweeps_reach_the_optimum_of_plain_terminals_too() {
+    let mut reached = 0;
+    for seed in 0..30 {
+        let (random, effort) =
+            (&mut Pcg64Mcg::seed_from_u64(seed), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
+        let steps = (0..64).flat_map(|from| [(from, from + 1), (from, from + 8)]);
+        let streets = steps.filter(|&(a, b)| b < 64 && (b - a == 8 || b % 8 > 0));
+        let edges = Vec::from_iter(streets.map(|(a, b)| (a, b, random.random_range(10..99))));
+        let terminals =
+            Vec::from_iter((0..7).map(|row| 9 * row + u32::from(row > 0) * random.random_range(0..9)));
+        let own = edges.iter().map(|&(a, b, cost)| crate::graph::Edge { ends: [a, b], cost });
+        let graph = Graph::new(64, own.collect(), terminals.clone());
+        let optimum = oracle::Case { vertices: 64, edges, terminals, decimals: 0 }.optimum().unwrap();
+        let (mut relaxation, mut bound) = (swept(&graph, true, effort), 0);
+        assert!(relaxation.is_sweeping());
+        while relaxation.is_sweeping() {
+            relaxation.go_on(effort);
+            bound = relaxation.evaluate(&graph, optimum, &Default::default(), effort).unwrap().bound();
+        }
+        reached += u32::from(bound == optimum);
+    }
+    assert!(reached > 26, "{reached}");
+}
+
+#[test]
 fn a_root_that_was_saved_late_gets_as_far_as_a_cold_one() {
     let ((_, graph), effort) = (mesh(50, 100, 0), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
     let mut relaxation = swept(&graph, true, effort);
