@@ -113,14 +113,21 @@ impl Forest {
 
     /// What the roots reach, each after its parent.
     pub fn top_down(&self, network: &Network) -> Vec<Vertex> {
-        // Depth first, since that keeps to one part of memory.
-        let (mut order, mut stack) = (Vec::from_iter(0..network.roots), Vec::new());
-        for root in 0..network.roots {
-            stack.extend(self.children(network, root));
-            while let Some(vertex) = stack.pop() {
-                order.push(vertex);
-                stack.extend(self.children(network, vertex));
+        // Climbing reads one link of each vertex, where a descent would read all.
+        let (mut order, mut path) = (Vec::from_iter(0..network.roots), Vec::new());
+        let mut is_reached = vec![None; self.chosen.len()];
+        is_reached[..network.roots as usize].fill(Some(true));
+        for mut vertex in network.vertices() {
+            while let Some(own @ None) = is_reached.get_mut(vertex as usize) {
+                *own = Some(false);
+                path.push(vertex);
+                vertex = network.link(self.chosen[vertex as usize]).tail;
             }
+            if is_reached.get(vertex as usize) == Some(&Some(true)) {
+                path.iter().for_each(|&own| is_reached[own as usize] = Some(true));
+                order.extend(path.iter().rev());
+            }
+            path.clear();
         }
         order
     }

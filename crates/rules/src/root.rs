@@ -7,8 +7,8 @@ use crate::lp::Lp;
 use crate::model::Model;
 use crate::network::Network;
 use crate::tuning::{
-    AUDIT_GAIN, EXCHANGES_IN_WINDOW, FIRST_EPOCH, FIRST_GUIDE, FIRST_MOVES, HEURISTIC_SHARE, IDLE_TURNS,
-    LEAST_CLOSING, MOST_MOVES, RIPE, SETTLED, WORK_PER_MOVE,
+    AUDIT_GAIN, FIRST_EPOCH, FIRST_GUIDE, FIRST_MOVES, HEURISTIC_SHARE, IDLE_TURNS, LEAST_CLOSING,
+    MOST_MOVES, RIPE, SETTLED, THREADS_OF_START, WORK_PER_MOVE,
 };
 use search::{Cost, Failure, Receipt};
 use std::sync::mpsc::Sender;
@@ -116,17 +116,20 @@ impl Root {
         let (network, turn) = (&model.network, self.progress.turns);
         let (rounded, before) = (repaired(network, guide, stop), self.best.cost(network));
         let best = crossover(network, self.best.clone(), rounded.clone());
-        // The largest of them has about a third of the work.
-        let windows = (network.roots as usize).div_ceil(EXCHANGES_IN_WINDOW).min(3);
-        let count =
-            if best.cost(network) > floor { rayon::current_num_threads().div_ceil(windows) } else { 0 };
+        let count = if best.cost(network) > floor {
+            rayon::current_num_threads().div_ceil(THREADS_OF_START)
+        } else {
+            0
+        };
         let start = |index: u64| if (index + turn) % 4 == 3 { &best } else { &rounded };
         let starts = Vec::from_iter((0..count as u64).map(start).cloned());
         let moves = (FIRST_MOVES * (turn + 1)).min(MOST_MOVES);
         let (best, tried) =
             improved(network, (best, &starts), guide, moves, self.seed.wrapping_add(turn), stop);
         self.progress.turns += 1;
-        self.progress.heuristic_work += WORK_PER_MOVE * (tried + 8 * network.links.len() as u64);
+        // Starts run side by side, so more of them must not put off the next turn.
+        self.progress.heuristic_work +=
+            WORK_PER_MOVE * (tried / count.max(1) as u64 + 8 * network.links.len() as u64);
         self.best = best;
         tracing::debug!(
             turn,

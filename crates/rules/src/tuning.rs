@@ -100,6 +100,8 @@ pub const WORK_PER_MOVE: u64 = 20;
 pub const QUICK_MOVES: u64 = 50;
 pub const FIRST_MOVES: u64 = 80;
 pub const MOST_MOVES: u64 = 2000;
+/// So many share the annealing of one start. More would spend their time on crossover.
+pub const THREADS_OF_START: usize = 8;
 /// Progress is judged after so many rounds, and then whenever they have grown by half.
 pub const FIRST_EPOCH: u64 = 40;
 /// The search takes over unless this share of the gap has closed since.

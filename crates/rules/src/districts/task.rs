@@ -82,7 +82,7 @@ fn improve(Order { excerpt, choices, effort }: Order, stop: &Stop) -> Result<Opt
         };
         let (guide, sharp) =
             (guide_of(&lp.values), guide_of(&lp.sharpened(&open.network, effort.seed, stop)));
-        let starts = vec![repaired(&own.network, &sharp, stop); rayon::current_num_threads().div_ceil(4)];
+        let starts = [repaired(&own.network, &sharp, stop)];
         let (plan, _) = improved(
             &own.network,
             (plan_of(&own, &chosen)?, &starts),

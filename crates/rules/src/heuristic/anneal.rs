@@ -15,7 +15,7 @@ use rand_pcg::Pcg64Mcg;
 pub fn anneal(
     network: &Network,
     start: &Forest,
-    (places, window): (&[u32], &Window),
+    (places, window, focus): (&[u32], &Window, &[LinkId]),
     guide: &[f64],
     moves_per_link: u64,
     mut random: Pcg64Mcg,
@@ -32,8 +32,8 @@ pub fn anneal(
         let done = stage as f64 / STAGES as f64;
         state.discount = (1.5 - 3.0 * done).clamp(0.0, most_discount);
         state.temperature = if stage + 2 < STAGES { heat * COOLING.powf(done) } else { 0.0 };
-        for _ in 0..(moves_per_link * window.focus.len() as u64).div_ceil(STAGES) {
-            let first = window.focus[state.random.random_range(0..window.focus.len())];
+        for _ in 0..(moves_per_link * focus.len() as u64).div_ceil(STAGES) {
+            let first = focus[state.random.random_range(0..focus.len())];
             state.try_move(first);
         }
     }

@@ -31,9 +31,8 @@ fn trade(network: &Network, [one, other]: [Forest; 2], grain: Grain) -> [Forest;
     places.sort_by_cached_key(gain);
     let (losses, gains) =
         (places.partition_point(|own| gain(own) < 0), places.partition_point(|own| gain(own) <= 0));
-    let from_other = adopt(network, one.clone(), &other, places[gains..].iter().rev());
-    let from_one = adopt(network, other, &one, places[..losses].iter());
-    [from_other, from_one]
+    let from_other = || adopt(network, one.clone(), &other, places[gains..].iter().rev());
+    rayon::join(from_other, || adopt(network, other.clone(), &one, places[..losses].iter())).into()
 }
 
 /// The vertices whose links differ, joined by those links.
@@ -71,7 +70,7 @@ fn adopt<'a>(
     donor: &Forest,
     places: impl Iterator<Item = &'a Vec<Vertex>>,
 ) -> Forest {
-    let mut is_inside = vec![false; forest.chosen.len()];
+    let (mut is_inside, mut has_changed) = (vec![false; forest.chosen.len()], false);
     for place in places {
         let swap = |&vertex: &Vertex| {
             std::mem::replace(&mut forest.chosen[vertex as usize], donor.chosen[vertex as usize])
@@ -84,10 +83,12 @@ fn adopt<'a>(
         };
         if !place.iter().filter(is_top).all(|&top| keeps_rule_from(network, &forest, top)) {
             place.iter().zip(old).for_each(|(&vertex, link)| forest.chosen[vertex as usize] = link);
+        } else {
+            has_changed = true;
         }
         place.iter().for_each(|&vertex| is_inside[vertex as usize] = false);
     }
-    forest.pruned(network)
+    if has_changed { forest.pruned(network) } else { forest }
 }
 
 /// Whether a root reaches it, and all beyond it in time.

@@ -11,7 +11,7 @@ pub use rounding::guide_of_edges;
 
 use crate::crew::Stop;
 use crate::forest::Forest;
-use crate::network::Network;
+use crate::network::{LinkId, Network};
 use crate::tuning::RUNS;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -31,13 +31,14 @@ pub fn improved(
     seed: u64,
     stop: &Stop,
 ) -> (Forest, u64) {
+    let threads = (rayon::current_num_threads() / starts.len().max(1)).max(1);
     let improve = |(index, start): (usize, &Forest)| {
         let mut random = Pcg64Mcg::seed_from_u64(search::mix(seed) ^ index as u64);
         (0..RUNS).take_while(|_| !stop.is_set()).fold((start.clone(), 0), |(own, before), run| {
             // The last run takes in what the best plan knows.
             let own = if run + 1 == RUNS { crossover(network, own, best.clone()) } else { own };
             let (forest, moves) =
-                annealed(network, own, guide, moves_per_link.div_ceil(RUNS), &mut random, stop);
+                annealed(network, own, guide, (moves_per_link.div_ceil(RUNS), threads), &mut random, stop);
             (forest, before + moves)
         })
     };
@@ -51,22 +52,34 @@ fn annealed(
     network: &Network,
     start: Forest,
     guide: &[f64],
-    moves_per_link: u64,
+    (moves_per_link, threads): (u64, usize),
     random: &mut Pcg64Mcg,
     stop: &Stop,
 ) -> (Forest, u64) {
     let (places, windows) = windows::draw(network, &start, guide, random);
     let moves = windows.iter().map(|window| window.focus.len() as u64 * moves_per_link).sum::<u64>();
-    let seed: u64 = random.random();
-    let run = |window: &windows::Window| {
-        let random = Pcg64Mcg::seed_from_u64(seed ^ u64::from(window.name));
-        anneal::anneal(network, &start, (&places, window), guide, moves_per_link, random, stop)
+    // A window with several threads' share of the moves is annealed in copies, each with a stretch of its focus.
+    let (seed, share) =
+        (random.random::<u64>(), windows.iter().map(|own| own.focus.len()).sum::<usize>() / threads + 1);
+    let copies = windows.iter().flat_map(|window| {
+        let size = window.focus.len().div_ceil((window.focus.len() + share / 2).div_euclid(share).max(1));
+        window.focus.chunks(size).enumerate().map(move |(copy, focus)| (copy, window, focus))
+    });
+    let run = |(copy, window, focus): (usize, &'_ windows::Window, &[LinkId])| {
+        let random = Pcg64Mcg::seed_from_u64(seed ^ u64::from(window.name) ^ (copy as u64) << 32);
+        anneal::anneal(network, &start, (&places, window, focus), guide, moves_per_link, random, stop)
     };
-    let mut forest = start.clone();
-    let annealed: Vec<_> = windows.par_iter().with_max_len(1).map(run).collect();
-    for (window, chosen) in windows.iter().zip(annealed) {
-        window.vertices.iter().zip(chosen).for_each(|(&vertex, link)| forest.chosen[vertex as usize] = link);
+    let (copies, mut forests) = (Vec::from_iter(copies), Vec::new());
+    let annealed: Vec<_> = copies.par_iter().copied().with_max_len(1).map(run).collect();
+    for (&(copy, window, _), chosen) in copies.iter().zip(annealed) {
+        forests.resize_with(forests.len().max(copy + 1), || start.clone());
+        window
+            .vertices
+            .iter()
+            .zip(chosen)
+            .for_each(|(&vertex, link)| forests[copy].chosen[vertex as usize] = link);
     }
     // Heat spoils the details, which the start had right.
-    (crossover(network, forest.pruned(network), start), moves)
+    let crossed = forests.into_par_iter().map(|own| crossover(network, own.pruned(network), start.clone()));
+    (crossed.reduce_with(|one, other| crossover(network, one, other)).unwrap_or(start), moves)
 }
