@@ -467,7 +467,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
 | [Recovered peers were never ready, and could not retire the site that was lost](a-recovered-fleet-was-never-ready.md) | Fixed |
 | [A bare majority waited for an operator if one of its peers had just been restarted](a-restarted-keeper-made-no-bare-majority.md) | Fixed |
-| [A resumed endgame sought the same cuts again](a-resumed-endgame-sought-the-same-cuts.md) | Fixed |
 | [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
 | [A row of large stars stood still](a-row-of-stars-stood-still.md) | Fixed |
 | [A site that lost keys had added ended every peer for good](a-site-from-lost-keys-ended-every-peer.md) | Fixed |
@@ -668,6 +667,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [After a restart of every peer, answers waited for files that one site held](a-restart-makes-answers-wait-for-files.md) | Fixed |
 | [After a stopped job was restored, `may-wipe` never said yes for a machine that was down](a-restored-job-barred-a-dead-machines-wipe.md) | Fixed |
 | [A restored job got a second successor](a-restored-job-got-a-second-successor.md) | Fixed |
+| [A resumed endgame sought the same cuts again](a-resumed-endgame-sought-the-same-cuts.md) | Fixed |
 | [A variant that is tried again on the page is two jobs](a-retried-variant-is-two-jobs.md) | Fixed |
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
 | [A retry across an upgrade made a second job, if it had `round` and a huge prize](a-retry-with-a-huge-prize-makes-a-twin.md) | Fixed |

@@ -1,6 +1,6 @@
 # A resumed endgame sought the same cuts again
 
-Class 4. Fixed.
+Class 5. Fixed.
 
 A saved LP lacked its random state. So each life of a paused endgame began with the same draws, and a leaf that got one round in each life ran the same zero-half eliminations every time.
 Its values were also rounded only when they were saved, so no resumed run could be compared with a calm one.

@@ -11,6 +11,7 @@ use crate::tuning::{
     MESH_FEWEST_EDGES, MESH_FEWEST_PLAIN_TERMINALS, MESH_LARGE_EDGES, MESH_MOST_EDGES_PER_VERTEX,
     MESH_VERTICES_PER_TERMINAL, MESH_WIDEST_SITE, MOST_RIM_SHARE, REACH_MOST_REDUCED_EDGES,
     SITES_MOST_EDGES_EACH, SITES_MOST_REDUCED_EDGES, TOWN_FEWEST_EDGES, TOWN_MOST_EDGES_PER_CORNER,
+    WIDE_SITES_MOST_EDGES_EACH, WIDE_SITES_MOST_REDUCED_EDGES,
 };
 use crate::{Settings, bitmap};
 use search::{Context, Cost, Solution};
@@ -20,7 +21,8 @@ pub(crate) struct Size {
     pub vertices: usize,
     pub edges: usize,
     pub terminals: usize,
-    /// The groups and prizes among them that have few edges.
+    /// The groups and prizes among them, and those that have few edges.
+    pub sites: usize,
     pub narrow_sites: usize,
     /// The edges of those.
     pub drops: usize,
@@ -36,6 +38,7 @@ impl Size {
             vertices: graph.vertex_count(),
             edges: graph.edges().len(),
             terminals: graph.terminals().len(),
+            sites: graph.roles().filter(|(_, role)| role.is_site()).count(),
             narrow_sites,
             drops,
             rim_points: rim_points(
@@ -82,7 +85,18 @@ impl Size {
     /// Whether it is a large map with a site every few streets. The tests by distances take a seventh of that, for as much
     /// work as they save the LP, and half of theirs is on one thread (journal/a-million-premises.md).
     pub fn is_full_of_sites(self) -> bool {
-        self.edges > SITES_MOST_REDUCED_EDGES && self.has_many_sites() || self.is_town_with_drops()
+        self.edges > SITES_MOST_REDUCED_EDGES && self.has_many_sites()
+            || self.is_town_with_drops()
+            || self.has_many_drops()
+    }
+
+    /// Whether it is a large map whose sites each have dozens of drops, as along old ducts. Those cost next to nothing,
+    /// so a test by distances has a witness of hundreds of vertices, which one thread must check.
+    fn has_many_drops(self) -> bool {
+        self.edges > WIDE_SITES_MOST_REDUCED_EDGES
+            && self.edges < WIDE_SITES_MOST_EDGES_EACH * self.sites
+            && 2 * self.narrow_sites < self.sites
+            && self.rim_points < self.terminals
     }
 
     fn has_many_sites(self) -> bool {

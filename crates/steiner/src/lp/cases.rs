@@ -4,9 +4,10 @@
 //! leaf gains, and each arc keeps the least that a leaf leaves of it. So each search is an inequality that every
 //! tree obeys, and the gains of several add up.
 
-use super::digraph::Arc;
+use super::digraph::{Arc, Digraph};
 use super::row::Row;
 use crate::graph::Vertex;
+use rustc_hash::FxHashMap;
 
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) enum Case<Leaf> {
@@ -85,9 +86,29 @@ impl Cases {
         self.search.leaves().into_iter().flat_map(|leaf| &leaf.rows)
     }
 
+    /// What the whole gets if it is given up: the rows of the leaf that has all its vertices. No arc is ruled out there,
+    /// so they hold for every tree, unless they rest on a cut round one of those vertices.
+    pub fn remains(&self, whole: &Digraph) -> Vec<Row> {
+        let (leaf, known) = (self.search.leaves().pop(), &mut FxHashMap::default());
+        let rows = leaf.into_iter().flat_map(|leaf| &leaf.rows);
+        rows.filter(|row| holds(row, whole, known)).cloned().collect()
+    }
+
     pub fn charges(&self) -> impl Iterator<Item = (usize, f64)> {
         self.arcs.iter().zip(&self.charges).map(|(&arc, &charge)| (arc as usize, charge))
     }
+}
+
+/// Sums share their parts, so those are `known` by their addresses.
+fn holds(row: &Row, whole: &Digraph, known: &mut FxHashMap<*const Row, bool>) -> bool {
+    let parts = row.parts();
+    if parts.is_empty() {
+        return row.sink().is_none_or(|sink| whole.required[sink as usize]);
+    }
+    known.get(&parts.as_ptr()).copied().unwrap_or_else(|| {
+        let all_hold = parts.iter().all(|part| holds(part, whole, known));
+        *known.entry(parts.as_ptr()).or_insert(all_hold)
+    })
 }
 
 #[derive(Clone)]
@@ -95,4 +116,24 @@ pub(super) struct Leaf {
     pub rows: Vec<Row>,
     /// The arcs that its decisions rule out.
     pub dead: Vec<Arc>,
+}
+
+#[test]
+fn a_search_that_is_given_up_leaves_only_the_rows_that_need_no_decision() {
+    use super::row::Kind;
+    use crate::graph::{Edge, Graph};
+    let edges = [[0, 1], [1, 2], [0, 2]].map(|ends| Edge { ends, cost: 1 });
+    let whole = Digraph::new(&Graph::new(3, edges.into(), vec![0, 2]), 0);
+    let cut = |sink| Row::new(Kind::Cut(sink), whole.incoming(sink).map(|way| way.1), []);
+    let sum = |least, part: Row| {
+        let mut sum = Row::new(Kind::Rounded(least), [0], []);
+        sum.parts = Some([cut(2), part].into());
+        sum
+    };
+    let without = Leaf { rows: vec![Row::new(Kind::Cut(2), [4], [])], dead: vec![0, 2] };
+    let rows = vec![cut(1), cut(2), sum(1, cut(2)), sum(2, cut(1)), sum(3, sum(2, cut(1)))];
+    let search = Case::Split(1, [without, Leaf { rows, dead: vec![] }].map(Case::Leaf).into());
+    let remains = Cases { arcs: vec![], charges: vec![], search }.remains(&whole);
+    assert_eq!(Vec::from_iter(remains.iter().map(|row| row.kind)), [Kind::Cut(2), Kind::Rounded(1)]);
+    assert_eq!(remains[0].arcs().len(), 2);
 }

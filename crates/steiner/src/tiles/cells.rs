@@ -37,6 +37,7 @@ impl Cells {
                 vertices: own.len(),
                 edges: links / 2,
                 terminals: 1,
+                sites: 0,
                 narrow_sites: 0,
                 drops: 0,
                 rim_points: 0,

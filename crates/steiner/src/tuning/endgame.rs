@@ -54,6 +54,11 @@ pub(crate) const POLISH_ITERATIONS: usize = 120;
 pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
 /// Its core reaches so many edges beyond those, and one more after each idle pass. Four would join most places.
 pub(crate) const PLACE_HOPS: u32 = 2;
+/// With drops, a place of over twice so many rows is not split. Once its cuts stop paying, it is cut into cells of this size.
+pub(crate) const CELL_MOST_ROWS: usize = if cfg!(test) { 300 } else { 12_000 };
+/// An arc that agrees with the best tree ties a row to its street by this much, and each tie is misjudged by up to e to this power.
+pub(crate) const CELL_LEAST_TIE: f64 = 0.01;
+pub(crate) const CELL_TIE_NOISE: f32 = 1.0;
 /// Of an edge's spare cost, the place that has it in its core gets so many times another's share.
 pub(crate) const PLACE_HOME_CLAIM: f32 = 4.0;
 /// A place whose own rounds leave less than this share of its gap is not yet split. A wider core may be all it needs.

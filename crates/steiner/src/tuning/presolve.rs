@@ -104,6 +104,9 @@ pub(crate) const SITES_MOST_LISTED_EDGES: usize = 10_000;
 /// A larger map, with fewer edges than this for each site, has its cut LP before any test by distances.
 pub(crate) const SITES_MOST_REDUCED_EDGES: usize = 60_000;
 pub(crate) const SITES_MOST_EDGES_EACH: usize = 8;
+/// The same where most sites have many drops.
+pub(crate) const WIDE_SITES_MOST_REDUCED_EDGES: usize = 200_000;
+pub(crate) const WIDE_SITES_MOST_EDGES_EACH: usize = 40;
 /// So has a town of so many edges, if it has fewer edges of streets and fewer drops than these for each corner.
 pub(crate) const TOWN_FEWEST_EDGES: usize = 500;
 pub(crate) const TOWN_MOST_EDGES_PER_CORNER: [f64; 2] = [1.5, 3.0];

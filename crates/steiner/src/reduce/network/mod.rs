@@ -173,6 +173,7 @@ impl Network {
             vertices,
             edges: self.edge_count,
             terminals: self.terminal_count,
+            sites: self.terminals().filter(|&at| self.role(at).is_site()).count(),
             narrow_sites,
             drops,
             rim_points,

@@ -3,6 +3,7 @@
 //! It has a copy of the LP. What a place's search proves is taken off the costs of that copy, so the rest goes on
 //! beside it, and no doubt multiplies another. See `journal/endgame.md`.
 
+mod cells;
 mod deepen;
 mod districts;
 mod pass;

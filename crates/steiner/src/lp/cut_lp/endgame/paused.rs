@@ -63,7 +63,6 @@ struct PausedSearch {
     starts: Case<Start>,
     core: Vec<u32>,
     doubt: Doubt,
-    remains: RowList,
     idle_visits: u32,
     last_gap: f64,
     earned_size: usize,
@@ -171,7 +170,6 @@ impl PausedSearch {
             starts: search.starts.clone(),
             core: search.core.clone(),
             doubt: search.doubt.clone(),
-            remains: table.list(&search.remains),
             idle_visits,
             last_gap,
             earned_size,
@@ -179,22 +177,11 @@ impl PausedSearch {
     }
 
     fn resume(self, table: &[Row]) -> Search {
-        let Self {
-            arcs,
-            charges,
-            leaves,
-            bound,
-            starts,
-            core,
-            doubt,
-            remains,
-            idle_visits,
-            last_gap,
-            earned_size,
-        } = self;
+        let Self { arcs, charges, leaves, bound, starts, core, doubt, idle_visits, last_gap, earned_size } =
+            self;
         let search = leaves
             .map(&mut vec![], &mut |(rows, dead), _| Leaf { rows: rows.rows(table), dead: dead.clone() });
-        let (cases, remains) = (Cases { arcs, charges, search }, remains.rows(table));
-        Search { cases, bound, starts, core, doubt, remains, idle_visits, last_gap, earned_size }
+        let cases = Cases { arcs, charges, search };
+        Search { cases, bound, starts, core, doubt, idle_visits, last_gap, earned_size }
     }
 }

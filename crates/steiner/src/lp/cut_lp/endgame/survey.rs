@@ -1,8 +1,11 @@
 //! Sorts the gap into places of doubt, and scattered spots at which only the duals lag.
 
+use super::cells::Cells;
 use super::whole::{Doubt, Search, Whole};
 use crate::lp::place::{Ground, Ledger, Set};
-use crate::tuning::{CASES_MOST_GROWTH, ENDGAME_CLOSED, ENDGAME_SKIPPED_SHARE, PLACE_TOLERANCE};
+use crate::tuning::{
+    CASES_MOST_GROWTH, CELL_MOST_ROWS, ENDGAME_CLOSED, ENDGAME_SKIPPED_SHARE, PLACE_HOPS, PLACE_TOLERANCE,
+};
 
 /// Where all but a small part of the gap lies.
 pub(super) struct Survey {
@@ -84,7 +87,17 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
             });
         match home {
             Some(home) => cores[home as usize].edges.extend(edges),
-            None => cores.push(Core { edges, gap: 0.0, search: None }),
+            None => {
+                let has_stalled = hops > PLACE_HOPS || !whole.searches.is_empty();
+                let cells = Cells {
+                    ground,
+                    ledger,
+                    most_rows: CELL_MOST_ROWS,
+                    seed: search::mix(ledger.rows.len() as u64),
+                };
+                let cells = if has_stalled { cells.of(edges) } else { vec![edges] };
+                cores.extend(cells.into_iter().map(|edges| Core { edges, gap: 0.0, search: None }));
+            }
         }
     }
     for Core { edges, .. } in &mut cores[..whole.searches.len()] {

@@ -12,8 +12,8 @@ use crate::lp::digraph::Arc;
 use crate::lp::place::{Set, for_each_chain};
 use crate::lp::row::Row;
 use crate::tuning::{
-    CASES_MOST_UNRIPE_ROWS, CASES_MOST_UNRIPE_ROWS_OF_A_REACH, CASES_TOLERANCE, ENDGAME_IDLE_LEAVES,
-    PLACE_TOLERANCE,
+    CASES_MOST_UNRIPE_ROWS, CASES_MOST_UNRIPE_ROWS_OF_A_REACH, CASES_TOLERANCE, CELL_MOST_ROWS,
+    ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE,
 };
 use rustc_hash::FxHashMap;
 
@@ -45,7 +45,10 @@ impl Small<'_> {
     fn may_split(&self, goal: Goal) -> bool {
         let has_reach = self.whole.relaxation.has_long_chains();
         let most = if has_reach { CASES_MOST_UNRIPE_ROWS_OF_A_REACH } else { CASES_MOST_UNRIPE_ROWS };
-        goal.budget > 0 && (self.place.is_ripe || self.place.rows.len() <= most)
+        let awaits_cells = self.whole.relaxation.has_taps()
+            && self.place.core.search.is_none()
+            && self.place.rows.len() > 2 * CELL_MOST_ROWS;
+        goal.budget > 0 && !awaits_cells && (self.place.is_ripe || self.place.rows.len() <= most)
     }
 
     /// Says whether the visit goes on.
@@ -142,16 +145,6 @@ impl Small<'_> {
         let of_tree = |&arc: &Arc| (arc, f64::from(all.aim[arc as usize] && all.digraph.alive[arc as usize]));
         let values = cases.arcs.iter().filter(|&&arc| plan.is_home(place, arc / 2)).map(of_tree).collect();
         let doubt = self.doubt(tips, gap, little);
-        let worst = tips
-            .leaves()
-            .into_iter()
-            .filter(|tip| tip.gap == gap)
-            .take(1)
-            .flat_map(|tip| &tip.relaxation.rows);
-        let dealt = worst.filter_map(|row| Some((names.given(row, &given[..common.len()])?, row.dual)));
-        let remains = dealt
-            .filter(|&(at, dual)| dual > common[at])
-            .map(|(at, dual)| given[at].clone().with_dual(dual - common[at]));
         let old = place.core.search.map(|index| &self.whole.searches[index]);
         let count = tips.leaves().len();
         let same = old.filter(|old| old.starts.leaves().len() == count);
@@ -159,17 +152,8 @@ impl Small<'_> {
         let old = old.filter(|old| gap > little.max(ENDGAME_IDLE_LEAVES * place.core.gap.min(old.last_gap)));
         let (idle_visits, mut core) = (old.map_or(0, |old| old.idle_visits + 1), place.core.edges.clone());
         core.sort();
-        let mut search = Search {
-            cases,
-            bound: 0.0,
-            starts,
-            core,
-            doubt,
-            remains: remains.collect(),
-            idle_visits,
-            last_gap: gap,
-            earned_size,
-        };
+        let mut search =
+            Search { cases, bound: 0.0, starts, core, doubt, idle_visits, last_gap: gap, earned_size };
         // What the charges leave has terms too, which are the whole's from now on.
         search.bound = search.gap(&all.aim) - (gap - left.gap());
         let changes = self.taken().chain(priced().map(|(index, dual)| (place.rows[index].0, dual))).collect();

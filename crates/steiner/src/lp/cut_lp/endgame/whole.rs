@@ -34,8 +34,6 @@ pub(super) struct Search {
     /// In order.
     pub core: Vec<u32>,
     pub doubt: Doubt,
-    /// The duals of its worst leaf, as far as their rows hold for all trees. The whole gets those if it is given up.
-    pub remains: Vec<Row>,
     /// How many of its last visits have each left it most of its gap, and that gap.
     pub idle_visits: u32,
     pub last_gap: f64,
@@ -195,7 +193,9 @@ impl Whole {
                 && leaves >= CASES_MANY_LEAVES
                 && leaves * search.core.len() > 3 * search.earned_size
         };
-        relaxation.rows.extend(searches.extract_if(.., is_outgrown).flat_map(|search| search.remains));
+        for search in searches.extract_if(.., is_outgrown) {
+            relaxation.rows.extend(search.cases.remains(&relaxation.digraph));
+        }
         self.pay_searches();
         self.relaxation.purge(effort);
         let best = rivals.iter().map(|rival| rival.0).max_by(f64::total_cmp)?;
@@ -244,13 +244,13 @@ impl Whole {
         let Some(mut pair) = idle.iter().find_map(pair) else { return };
         pair.sort_by_key(|&index| searches[index].core.len());
         let [small, large] = pair;
-        let Search { core, remains, .. } = searches.remove(small);
+        let Search { core, cases, .. } = searches.remove(small);
         let large = &mut searches[large - usize::from(small < large)];
         tracing::trace!(small = core.len(), large = large.core.len(), "merged");
         large.core.extend(core);
         large.core.sort();
         large.core.dedup();
-        relaxation.rows.extend(remains);
+        relaxation.rows.extend(cases.remains(&relaxation.digraph));
         (large.idle_visits, *merges) = (0, *merges + 1);
     }
 }
