@@ -55,6 +55,8 @@ The median takes 0.15 s, and the 90th percentile 1.3. **The tail is a cliff at a
 
 ## What is left
 
+[Fusion](fusion.md) has since replaced the patches of towns, and [most of these areas now close](stronger-halves.md).
+
 [A later look](streets.md) found what these areas have in common, and made them two to four times as quick.
 
 - These areas are still not proved quickly. Nearly all their doubt is one place of 60,000 to 140,000 rows, and a pass over it takes 3 to 7 s. The cells and trials of [that branch](hard-places.md) are the lead.

@@ -30,16 +30,46 @@ Figures are single runs on one thread of a busy machine, where the same work var
 
 An elimination had been three fifths of a large area's round. With 3 a round gains a little less, which the second cut of each sum makes up for. The last change was not measured by itself.
 
+## A city's one place
+
+From 40,000 premises on, the place that the cuts left had 50,000 to 130,000 rows, and five to ten doubts that had nothing to do with each other. Each leaf repeated all of them.
+
+6. **Such a place is never split whole.** It gets its cuts whole until a pass gains under 15%. Then it is cut into *cells* of 12,000 rows, where the duals tie it least, and each gets a search (`endgame/cells.rs`, after b2f34b09).
+7. **A search that is given up leaves its own rows.** It had left only its duals on the whole's rows, but most of a leaf's dual lies on cuts that it has found again for itself.
+   The leaf that has all its vertices rules out no arc, so its rows hold for all trees, but for those that rest on a cut round such a vertex.
+
+| The area of 22,904 | Gap after 25 s | A merge takes the gap | Proved in |
+|---|---|---|---|
+| Without either | 115 | | Open after 50 s, at 28 |
+| 6 | 6 | From 2 to 2,029 | 57 s |
+| 6 and 7 | 9 | From 0.7 to 119 | 41 s |
+
+## Other changes
+
+| | Gain |
+|---|---|
+| From four threads on, a town's first rows are the cuts round each site's drops, with no ascent | The first round of 92,840 premises begins 1.5 s sooner, and it needs one or two more. On four threads that is level to 0.1%, and the first 5% comes about a second sooner. On one thread real maps were 20 to 40% slower |
+| A check that runs beside the race waits far less, and a gap is news down to 0.01% | Not measured by itself. On two threads the shown bound had lagged by four rounds and more |
+| A large map whose sites have dozens of drops gets its LP first. Along nearly free ducts, a test by distances has a witness of hundreds of vertices, and 380,000 of those took one thread 7 s | `ducts` of 100,000 premises reaches 0.1% in 17 s for 27, and is proved in 26 for 28 |
+
 ## What lost
 
 None of these was committed.
 
 | Tried | What happened |
 |---|---|
-| **Starting a place's steps cool.** The bound's lag goes with the duals' share, and each visit spends six to ten rounds on lowering that from 0.2 | The lag was gone, and so was the progress. Of four areas three were proved in 21 s from 0.2, one from a share eight times too low for that, and none from the one that looked best in a trace. With a low ceiling too, a gap of 8 took 200 rounds to close. [Supple steps](supple-steps.md) are the right cure |
-| **Cells.** A city's one place was cut where its duals tie it least, into cells of 4,000 to 12,000 rows, at other borders in each pass | At a border the values go their own way, and the cuts found there are of no use. On 92,840 premises and four threads the gap after 27 s was 4,100, against 1,760 by whole rounds. On 22,904 it was 165 to 280, against 102 |
+| **Starting a place's steps cool.** The bound's lag goes with the duals' share, and each visit spends six to ten rounds on lowering that from 0.2 | The lag was gone, and so was the progress. Of four areas three were proved in 21 s from 0.2, one from a cooler start, and none from the one that looked best in a trace. With a low ceiling too, a gap of 8 took 200 rounds to close. [Supple steps](supple-steps.md) are the right cure |
+| **Cells for the cuts too,** from round 4 or from the first pass, at other borders in each | At a border the values go their own way, and the cuts found there are of no use. On 92,840 premises and four threads the gap after 27 s was 4,100, against 1,760 by whole rounds. On 22,904 it was 165 to 280, against 102 |
 | Longer sums, or a smaller price for each row in one | Cuts of twice the size, for no more gain |
 | Going on with a sum that is already wanted | Level |
 | Splitting where a whole street shares a value, by its cost and its cuts' duals | Worse on two areas of four |
+| Making those witnesses on all threads, and sparing the checker an edge between two hubs | 5.5 s for 7. The checker still follows every walk |
 | A creep of at most 10^-4 from the first pass | Level |
 | Twice or three times the iterations, a lower first creep, or a faster fall of the duals' share | Level, to 0.1% and to 0.01% |
+
+## What is left
+
+- **A search can still swallow its neighbours.** In an area of 56,101 premises one cell's core grew to 90,000 rows, along the trunks that its leaves turn, and the gap stayed at 0.001% after 100 s on two threads. A leaf needs cells of its own.
+- **Places do not go to the fleet.** A cell needs only its small LP, but is tied to the planner's rows by their numbers.
+- **Splits are blind on one thread.** A place of 8,000 rows took 29 leaves.
+- Half of the time to 0.1% is spent before the third round, in reading, probing and the ascent. No function there has 7%.
