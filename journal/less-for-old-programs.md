@@ -7,7 +7,6 @@
 | A retry across an upgrade found its job by replaying how each release rounded prizes and gaps and packed files | A ticket names its release, and another's gets 400 | A job's id covers what its release made of the file. To accept the ticket makes a twin, and every release would add to the replay |
 | Python had its own Ed25519, BLAKE3 and reader of DER | `cryptography` and `blake3` | Calling the program would cost a process for each connection's certificate. The libraries take 85 ms to load, so that waits until a machine is revoked |
 | An enum of problems, matched in three files | A table, `peer/src/loader/registry.rs` | A rule's crate cannot implement the host's trait, since it lies below the host. So it implements `Ruled`, and one adapter serves all rules |
-| Directories from before 0.5 were judged by their times | [They count as copies](bugs/an-old-release-covers-up-a-restore.md) | |
 
 What reads stored data stays: tolls, old records, old exports.
 

@@ -20,4 +20,4 @@ Up to four keepers that is every case, and beyond a sample. None differed. 550fb
 The restores still fall anywhere in a handover, and so do the questions to outsiders. What is left out is a poll in the middle of its own gateway's handover, which the other models have.
 The model found [a read that goes back](bugs/outsiders-were-asked-once-a-boot.md) at once. Without rosters it finds the known limit, so it can tell the two apart.
 
-**A guess less.** A directory from before 0.5 was judged by its files' times, [wrongly in one case](bugs/an-old-release-covers-up-a-restore.md). It now counts as a copy.
+**A guess that stays.** A directory from before 0.5 is judged by its files' times, [wrongly in one case](bugs/an-old-release-covers-up-a-restore.md). Counting each as a copy was built, and undone.

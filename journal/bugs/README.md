@@ -273,6 +273,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
+| [A restore from hard links passes for the disk if a release before 0.5 has run on it since](an-old-release-covers-up-a-restore.md) | Open |
 | [A life that is shorter than one step of a root adds nothing](one-long-step-begins-again.md) | Open |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
@@ -320,7 +321,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An export from before 0.5 could take the name from another branch of its line](an-old-export-follows-another-branch.md) | Fixed |
 | [A stored job whose file began with `SECTION StartTree` could not be read](an-old-jobs-start-had-a-longer-name.md) | Fixed |
 | [A peer of 0.2 at a new address could not join an upgraded fleet](an-old-peer-at-a-new-address-stayed-alone.md) | Fixed |
-| [A restore from hard links passes for the disk if a release before 0.5 has run on it since](an-old-release-covers-up-a-restore.md) | Fixed |
 | [An output destroyed the user's own layers](an-output-destroyed-the-users-layers.md) | Fixed |
 | [A deletion that no disk has yet frees the progress of the jobs before it](an-unsynced-forget-frees-a-lines-progress.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |

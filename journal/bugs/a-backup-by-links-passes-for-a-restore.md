@@ -13,4 +13,4 @@ Class 5. Cannot be fixed. Found by the outside test of the operator's tools.
 
 It befalls a directory once, and nothing is lost. Back up by copying, or take dead machines out of `--join` for that upgrade.
 
-**Since 0.6** [every directory from before 0.5 counts as a copy](an-old-release-covers-up-a-restore.md), so this is the rule, and has no test of its own.
+**Test.** `a_backup_by_links_before_the_upgrade_is_no_restore` in `peer/src/store/earlier.rs`, as an expected failure.

@@ -11,4 +11,4 @@ Times of change would show `cp -a` and `rsync -a`, but not that. A rule that bel
 
 It befalls a directory once. Take dead machines out of `--join` for that upgrade.
 
-**Since 0.6** [every directory from before 0.5 counts as a copy](an-old-release-covers-up-a-restore.md), so this is the rule, and has no test of its own.
+**Test.** `nor_is_an_upgrade_a_restore_where_there_are_no_births` in `peer/src/store/tests.rs`, as an expected failure.

@@ -18,13 +18,6 @@ fn recovered(path: &Path) -> BTreeMap<Key, Vec<u8>> {
     records.into_iter().map(|(key, value)| (key, value.to_vec())).collect()
 }
 
-/// Of a directory that was filled by hand. It has no witnesses, so it counts as a copy.
-fn recovered_as_a_copy(path: &Path) -> BTreeMap<Key, Vec<u8>> {
-    let mut records = recovered(path);
-    assert_eq!(records.remove(&Key::Copied).is_some(), !records.is_empty());
-    records
-}
-
 #[test]
 fn a_peer_boots_from_the_small_records_as_last_written() {
     let directory = tempfile::tempdir().unwrap();
@@ -55,7 +48,7 @@ fn another_releases_data_is_refused_and_left_alone_but_a_damaged_record_is_not_t
 
     record[0] = 0;
     fs::write(&roster, &record).unwrap();
-    assert_eq!(recovered_as_a_copy(directory.path()).len(), 1);
+    assert_eq!(recovered(directory.path()).len(), 1);
 }
 
 #[test]
@@ -96,7 +89,7 @@ fn damage_costs_only_the_records_that_it_touches() {
                 }
             }
         }
-        assert_eq!(recovered_as_a_copy(directory.path()), expected, "seed {seed}");
+        assert_eq!(recovered(directory.path()), expected, "seed {seed}");
         let mut names = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().file_name());
         assert!(!names.any(|name| name.to_string_lossy().ends_with(".draft")), "seed {seed}");
     }
@@ -111,7 +104,7 @@ fn a_record_that_cannot_be_read_is_waited_for() {
     let _socket = std::os::unix::net::UnixListener::bind(&socket).unwrap();
     fs::rename(socket, &path).unwrap();
     std::thread::scope(|scope| {
-        let booting = scope.spawn(|| recovered_as_a_copy(directory.path()));
+        let booting = scope.spawn(|| recovered(directory.path()));
         while !directory.path().join("fleet-ours").exists() {
             std::thread::yield_now();
         }
@@ -210,6 +203,18 @@ fn hard_links_that_are_put_back_are_told_from_those_that_are_only_kept() {
 fn intact_record() -> Bytes {
     // An empty list of sites reads as an empty roster.
     protocol::record_of_sites(&[])
+}
+
+#[test]
+fn a_plain_copy_of_what_an_older_release_wrote_is_told_from_the_original() {
+    let home = tempfile::tempdir().unwrap();
+    let record = Key::Job(protocol::Digest([1; 16]));
+    let script = format!(
+        "mkdir data copy; touch data/fleet-ours; sleep 0.2; echo >data/{record}; cp data/{record} data/fleet-ours copy"
+    );
+    assert!(Command::new("sh").args(["-ec", &script]).current_dir(&home).status().unwrap().success());
+    let is_copy = |name| recovered(&home.path().join(name)).contains_key(&Key::Copied);
+    assert_eq!(["data", "copy"].map(is_copy), [false, true]);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What has become of a directory since its peer last ran. The protocol hears of it in the records that it boots from.
 
 use super::Store;
-use super::earlier::{ANCHOR, vanished_records};
+use super::earlier::{ANCHOR, Earlier};
 use super::witnesses::{Found, Subject, remove};
 use crate::reading::read_at_start;
 use protocol::{Bytes, Key};
@@ -20,15 +20,16 @@ impl Store {
         records: &mut Vec<(Key, Bytes)>,
     ) {
         let (found, witnesses) = (Found::among(names), self.witnesses.clone());
+        let earlier = Earlier { folder: &self.path, names, origins: witnesses.origins };
         // The tally comes last, so without one the witnesses of an upgrade are not all there yet.
         let is_earlier = !found.has(Subject::Tally);
-        let is_new = is_earlier && records.is_empty();
+        let is_original = is_earlier && (records.is_empty() || earlier.is_original(records));
 
         let revocations = read_at_start(&self.path.join(Subject::Revocations.file_name()));
         contents.extend(revocations.as_deref().map(|text| (Subject::Revocations, blake3::hash(text))));
         let is_own = |subject| match contents.get(&subject) {
             Some(contents) => {
-                witnesses.bear_out(&found, subject, contents) || (is_new && !found.has(subject))
+                witnesses.bear_out(&found, subject, contents) || (is_original && !found.has(subject))
             }
             None => !found.has(subject),
         };
@@ -39,13 +40,13 @@ impl Store {
         // Every change rests on a quorum's revocations, so their loss counts against the whole disk.
         let is_doubted = !(self.has_whole_revocations
             && contents.keys().copied().all(is_own)
-            && (is_new || witnesses.are_all_there(&found, bare)));
+            && (is_original || witnesses.are_all_there(&found, bare)));
 
         let mut gone = BTreeSet::from_iter(found.subjects().filter_map(|subject| match subject {
             Subject::Job(job) => Some(Key::Job(job)),
             _ => None,
         }));
-        gone.extend(is_earlier.then(|| vanished_records(&self.path, names)).into_iter().flatten());
+        gone.extend(is_earlier.then(|| earlier.vanished_records()).into_iter().flatten());
         records.iter().for_each(|(key, _)| _ = gone.remove(key));
         records.extend(gone.into_iter().map(|key| (key, GONE.into())));
 

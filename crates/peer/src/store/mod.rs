@@ -22,6 +22,7 @@ use crate::reading::{self, read_at_start};
 use anyhow::{Context, Result, bail};
 use baton::Baton;
 use durable::FolderLock;
+use earlier::OWNER;
 use origin::{Origins, Times};
 use protocol::{Bytes, DISK_FORMAT, Join, Joined, Key, ONLY_SPARE_ROOM, check_format};
 use spare_room::SpareRoom;
@@ -43,8 +44,6 @@ const SITE: &str = "site-";
 const SITES: &str = "sites";
 /// A second copy of the signed changes of the sites. Without them a peer could not start, to mend its revocations.
 const CHANGES_OF_SITES: &str = "changes-of-sites";
-/// An empty file with this prefix names the fleet that owns the directory. A name cannot be torn.
-const OWNER: &str = "fleet-";
 /// Folders of records that earlier builds put out of use.
 const SET_ASIDE: &str = "set-aside-";
 const DRAFT: &str = ".draft";

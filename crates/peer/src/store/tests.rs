@@ -251,23 +251,95 @@ fn a_death_in_the_middle_of_a_write_is_no_damage() {
     }
 }
 
+/// As 0.4 left it.
+fn anchored(times: FileSystem) -> Machine {
+    let machine = Machine::new(times);
+    machine.run("mkdir data; touch data/fleet-ours data/anchor");
+    fs::write(machine.path("data/keepers"), record("old")).unwrap();
+    let [folder, anchor, _] = ["data", "data/anchor", "data/keepers"].map(|name| {
+        let file = File::open(machine.path(name)).unwrap();
+        let born = times(&file.metadata().unwrap()).born.unwrap_or(GRAIN);
+        file.set_modified(std::time::UNIX_EPOCH + born - Duration::from_micros(1)).unwrap();
+        [born, times(&file.metadata().unwrap()).modified].map(|time| time.as_nanos())
+    });
+    machine.run(&format!("mv data/anchor data/anchor-{:x}-{:x}-{:x}", folder[0], anchor[0], anchor[1]));
+    machine
+}
+
 #[test]
-fn a_directory_from_before_the_witnesses_is_a_copy_once_and_so_is_its_backup() {
-    let restore = "cp -al data links; rm data/*; cp -al links/. data; rm -r links";
-    for ((file_system, times), history) in FILE_SYSTEMS.into_iter().flat_map(|it| [(it, ""), (it, restore)]) {
-        let machine = Machine::new(times);
-        machine.run("mkdir data; touch data/fleet-ours data/anchor-1-2-3");
-        fs::write(machine.path("data/keepers"), record("old")).unwrap();
-        machine.run(history);
-        fs::write(machine.path("data").join(Key::Pulse.to_string()), record("later")).unwrap();
+fn an_upgrade_is_no_restore_unless_the_disk_cannot_tell_but_a_backup_from_before_it_is() {
+    for (file_system, times) in FILE_SYSTEMS {
+        let machine = anchored(times);
         machine.run("cp -a data backup");
-        assert!(machine.is_doubted(), "{file_system}: {history}");
-        assert_eq!(machine.boot().1[&Key::Keepers], record("old"));
+        let has_births = times(&machine.path("data").metadata().unwrap()).born.is_some();
+        assert_eq!(machine.is_doubted(), !has_births, "{file_system}");
         machine.write_all("new");
-        assert!(!machine.is_doubted(), "{file_system}");
+        assert!(!machine.is_doubted());
+        let mut of_first_format = record("old")[..6].to_vec();
+        of_first_format[0] = 9;
+        of_first_format.extend(Digest::of(&of_first_format).0);
+        fs::write(machine.path("data/keepers"), of_first_format).unwrap();
+        assert!(machine.is_doubted(), "{file_system}");
+        machine.write_all("new");
         machine.run("cp -r backup/. data");
         assert!(machine.is_doubted(), "{file_system}");
     }
+}
+
+#[test]
+fn a_restore_from_links_before_the_upgrade_makes_a_copy_however_quick_it_is_and_whatever_follows() {
+    for restore in ["rm data/*; cp -al backup/. data", "rm data/keepers; ln backup/keepers data"] {
+        for next in ["", "cp -al data again", "rm -r older", "rm -r older backup"] {
+            for pause in [0, 1] {
+                let machine = anchored(Times::of);
+                machine.run("cp -al data older; cp -al data backup");
+                machine.run(&format!("sleep {pause}; {restore}; sleep 0.1; {next}"));
+                assert!(machine.is_doubted(), "{restore} after {pause} s, {next}");
+            }
+        }
+    }
+}
+
+#[test]
+fn so_does_one_of_a_single_record_that_is_moved_back_later() {
+    let machine = anchored(Times::of);
+    machine.run("ln data/keepers backup; rm data/keepers; sleep 5; mv backup data/keepers");
+    assert!(machine.is_doubted());
+}
+
+#[test]
+fn a_restore_from_links_makes_a_copy_though_the_old_release_has_run_since() {
+    let machine = anchored(Times::of);
+    machine.run("cp -al data backup; sleep 0.1; rm data/*; cp -al backup/. data; rm -r backup");
+    write_as_of_old(&machine, Key::Pulse);
+    let is_doubted = machine.is_doubted();
+    known::fails("an-old-release-covers-up-a-restore", "believed", || assert!(is_doubted, "believed"));
+}
+
+#[test]
+fn a_chown_or_a_backup_by_links_that_the_old_release_has_outlived_makes_none() {
+    for script in ["chown -R $(id -u) data", "cp -al data backup", "cp -al data backup; rm -r backup"] {
+        let machine = anchored(Times::of);
+        machine.run(script);
+        write_as_of_old(&machine, Key::Pulse);
+        assert!(!machine.is_doubted(), "{script}");
+    }
+}
+
+fn write_as_of_old(machine: &Machine, key: Key) {
+    let path = machine.path(&format!("data/{key}"));
+    fs::write(&path, record("later")).unwrap();
+    let file = File::open(path).unwrap();
+    let born = Times::of(&file.metadata().unwrap()).born.unwrap_or(GRAIN);
+    file.set_modified(std::time::UNIX_EPOCH + born - Duration::from_micros(1)).unwrap();
+}
+
+#[test]
+fn nor_is_an_upgrade_a_restore_where_there_are_no_births() {
+    let is_doubted = anchored(FILE_SYSTEMS[2].1).is_doubted();
+    known::fails("an-upgrade-without-births-passes-for-a-restore", "a copy", || {
+        assert!(!is_doubted, "a copy")
+    });
 }
 
 #[test]
