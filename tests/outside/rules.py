@@ -1,4 +1,4 @@
-"""A longest route, protected sites and areas, on a fleet whose peers die or stand still.
+"""A longest route, protected sites, capacities and areas, on a fleet whose peers die or stand still.
 
 The clients and the judge are those of `plans.py`. The rules are this module's own reading of docs/reference/format.md.
 """
@@ -27,6 +27,7 @@ class Ruled(plans.Request):
         self.lengths = dict(sorted(lengths, key=lambda own: -own[1]))
         self.limit = next((int(row[1]) for row in rows if row[0] == "Limit"), math.inf)
         self.own_limits = {int(row[1]): int(row[2]) for row in rows if row[0] == "A"}
+        self.capacities = {int(row[1]): int(row[2]) for row in rows if row[0] == "C"}
         self.protected = {int(row[1]) for row in rows if row[0] == "P"}
 
     def routes(self, edges):
@@ -37,6 +38,13 @@ class Ruled(plans.Request):
                 if tail in found:
                     found[head] = min(found.get(head, math.inf), found[tail] + self.lengths.get(edge, 0))
         return found
+
+    def load(self, root, edges):
+        """The sites that the edges join to it."""
+        tree = {root}
+        for _, edge in itertools.product(edges, edges):
+            tree |= set() if tree.isdisjoint(edge[:2]) else set(edge[:2])
+        return len(tree & (self.required | self.prizes.keys()))
 
     def is_exempt(self, cut):
         """A drop is, and so is a bridge of the whole map."""
@@ -51,6 +59,8 @@ class Ruled(plans.Request):
         sites = self.required | self.prizes.keys()
         if any(routes.get(site, 0) > self.own_limits.get(site, self.limit) for site in sites):
             return math.inf
+        if any(self.load(root, plan) > capacity for root, capacity in self.capacities.items()):
+            return math.inf
         served = self.protected & routes.keys()
         for cut in plan if served else []:
             if not served <= self.routes(list(set(plan) - {cut})).keys() and not self.is_exempt(cut):
@@ -59,8 +69,8 @@ class Ruled(plans.Request):
 
 
 def ruled_request(name):
-    """Its optimum is the cheapest of all sets of edges. With neither rule it has two roots, and so two areas."""
-    rule = random.choice(["Routes", "Protection", None])
+    """Its optimum is the cheapest of all sets of edges. With no rule it has two roots, and so two areas."""
+    rule = random.choice(["Routes", "Protection", "Exchanges", None])
     roots, streets, groups = [1, 2][: random.randint(1, 2) if rule else 2], range(1, 7), [7, 8]
     ends = [sorted(random.sample(streets, 2)) for _ in range(7)]
     ends += [(random.choice(streets), group) for group in groups * 2]
@@ -76,11 +86,14 @@ def ruled_request(name):
         sections[rule] = [f"Limit {random.randint(6, 20)}", *(f"L {random.randint(1, 9)}" for _ in edges)]
     if rule == "Protection":
         sections[rule] = [f"P {site}" for site in random.sample(sites, random.randint(1, 4))]
+    if rule == "Exchanges":
+        sections[rule] = [f"C {root} {random.randint(1, 3)}" for root in roots]
     text = "".join("\n".join([f"SECTION {title}", *lines, "END\n"]) for title, lines in sections.items())
     request = Ruled(name, text + "EOF\n")
     choices = (plan for size in range(len(edges) + 1) for plan in itertools.combinations(edges, size))
     request.least = request.most = min(map(request.price, choices))
-    return request
+    # Capacities that no plan keeps are an error, and make no answer.
+    return ruled_request(name) if request.capacities and request.most == math.inf else request
 
 
 def pauses_and_kills(peers):
