@@ -94,13 +94,45 @@ The first run of ten million took 86 to 98 s, though its 800 processor seconds a
 The file is the same, byte for byte. Before that run, the shortest routes of `--max-route` had taken 3.2 s a million on one thread. Now each exchange searches by itself, in steps, and goes on only where it has shortened a route.
 A wrong guess was to build the legend in place, to spare a copy. Rotating it took 4 s, and the peak was elsewhere.
 
+## The second round
+
+Ten million premises of a fresh seed, on 32 idle cores, with the builds in turn. That machine was faster than the one above. The imports are the same, byte for byte.
+
+| | Before, seconds | GB | After, seconds | GB |
+|---|---|---|---|---|
+| `import`, six runs each | 49.8 to 52.6 | 14.9 to 15.2 | 41.7 to 46.5 | 12.6 to 12.8 |
+| With the rule, one run | | | 48 | 12.6 |
+| Over HTTP, with 0.9 GB of JSON, one run | Only as text, which no fleet takes | | 50 | |
+| `what-if --tariff`, [with no import](repricing.md) | 57, one run | 19.4 | 3.6, 3.9 and 4.3 | 2.9 |
+| `result --gpkg` of an ended job, [from its tree's bits](drawing-a-country.md#a-tree-with-no-json), one run | | | 36 | 9.1 |
+| The same on eight cores, and with the rule | 220 on four, in a cluster | | 68, and 85 | 8.9, and 12.0 |
+| 100,000 premises: `import`, and `plan --gpkg` | 0.80 to 0.97, and 0.65 to 0.69 | | 0.87 to 0.89, and 0.69 to 0.71 | |
+
+`plan` by itself was meant to be timed too. But the solve that was to give it an answer left no tree, in 45 s beside another large process, so there is no figure.
+
+**The plan** now unpacks its rows once, and not four times. Each district's bill, report and column types are made while it is in hand, and merged. That had been ruled out since sums of floats rest on their order.
+But rows have whole centimetres, so a sum that is rounded at each step is exact. The seal is taken while the GeoPackage is written, since it stands in the last table.
+
+**The import's changes** were built together. By the profile of a million premises, which went from 44 processor seconds and 1.67 GB to 39 with assertions on, and 1.38:
+
+| Change | What it had cost |
+|---|---|
+| A sample of the sites shows that no exchange stands by a scrap of road. All were searched for that | One of three searches for each site |
+| A foot's spot is worked out only if its road is still wanted, and the R-tree is searched by recursion | About a fifth of the processor time |
+| A foot is kept in 48 bytes, not 88, and feet become nodes chunk by chunk | 0.2 GB at the cuts |
+| The legend is built from its end, so no site is there twice | 0.3 GB at the peak |
+
+Having the allocator give back memory at once took 1.67 GB only to 1.61, so little of it is garbage.
+
+**`compare`** of two answers hashes each cable's course and each site, and unpacks only those that the other plan lacks. The table is that of the whole plans. It was not timed on a country.
+
 ## What stands in the way
 
-- **An import's memory.** The design was to work piece by piece from the search for drops onward, and only the writing does. The rules, the rims and every variant change a whole draft, which holds each site, edge and entry unpacked.
-  The table of ten million sites alone peaks at 6.4 GB, before any road is read. To reach 8 GB, rows must become sites as they are read, sites and stretches must be packed as they are made, and the rules must work on bare columns.
-- **`what-if`** imports the map again, so it cannot be much quicker than an import. Other prices need no new drops unless a road is forbidden, and could be put straight into the blocks of costs. With `--start` it also draws the old plan whole.
-- **`--existing`** takes 15.8 processor seconds on Prince Edward Island, and a plain import 2.9. About 5 are the cables' attributes, which are parsed a dozen times, 4 the search for drops, and 2 each joining and linking. So parsing once would leave a ratio of four.
-- **The page** still fetches a whole plan. Each request for one starts a process that reads the file and builds its model, so no view can come in 0.3 s. It needs tiles that are made once for each tree, and the packed rows are where to cut them.
+- **An import's memory.** The finished draft alone takes 1.05 GB a million: 250 bytes for each site, 260 for the other entries, 170 for edges and 80 for places. For 8 GB they must be packed as they are made, and the rules and the variants must work on bare columns.
+- **A client's memory.** A solution is a set of vertices, and only the solver's model can span them. That is the 9 GB of `result`.
+- **Other variants** still import the map again, and with `--start` draw the old plan whole. So does `--solve`. A map of changes, a comparison of plans' files, and `check` hold everything.
+- **`--existing`** took four times the processor time of a plain import of Prince Edward Island, before this round's changes to the search. Its profile is flat: the plan has three times the map's features, and drops are sought with the cable and without.
+- **Thirty million premises** fit every limit on paper: 102 million vertices, 160 million edges, and 1.5 GB with the rule. The nearest is a tree's cost, where a trench across the map may then cost 190 million in cents. No such map has been run.
 
 ## Before pieces
 

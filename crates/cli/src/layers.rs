@@ -122,6 +122,12 @@ impl Opened {
         Some(Self { path: self.path.clone(), files: vec![(self.files[0].0.clone(), plan)], layer: None })
     }
 
+    /// Of its one answer, if that is about a file in pieces.
+    pub fn country(&self) -> Option<Plan<Spool>> {
+        let [answer] = <[_; 1]>::try_from(self.is_answer().then(|| self.answers())?).ok()?;
+        self.plan_in_pieces(&answer)
+    }
+
     fn plan_in_pieces(&self, answer: &Answer) -> Option<Plan<Spool>> {
         paths_of_instance(answer, &self.path).find_map(|path| crate::map::plan_in_pieces(&path, answer))
     }

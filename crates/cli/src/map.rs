@@ -8,6 +8,8 @@ use indicatif::MultiProgress;
 use maps::Atlas;
 use maps::gis::write::Spool;
 use maps::plan::{Country, Detail, Laying, Plan};
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 use std::sync::Mutex;
 
@@ -50,6 +52,10 @@ impl Drawn {
 
 /// Of an answer to the file at this path, if that is in pieces, and the plan can be drawn so.
 pub fn plan_in_pieces(path: &Path, answer: &Answer) -> Option<Plan<Spool>> {
+    let mut magic = [0; 32];
+    // A text may be gigabytes, and whoever draws it reads it anyway.
+    File::open(path).and_then(|mut own| own.read_exact(&mut magic)).ok()?;
+    (!magic.starts_with(b"33D32945")).then_some(())?;
     let file = Input::text(path).ok().filter(|file| Country::is_one(file, &Detail::default()))?;
     let country = Country::new(file, Detail::default())
         .ok()

@@ -74,6 +74,17 @@ pub fn retain<T: Sync>(items: &mut Vec<T>, keep: impl Fn(&T) -> bool + Sync) {
     items.retain(|_| are_kept.next() == Some(true));
 }
 
+pub fn reverse<T: Send>(items: &mut [T]) {
+    let (front, back) = items.split_at_mut(items.len() / 2);
+    let pairs = front.par_iter_mut().zip(back.par_iter_mut().rev()).with_min_len(ITEMS_PER_CHUNK);
+    pairs.for_each(|(one, other)| std::mem::swap(one, other));
+}
+
+/// For what must be gone before more memory is taken.
+pub fn drop_all<T: Send>(items: Vec<T>) {
+    items.into_par_iter().with_min_len(ITEMS_PER_CHUNK).for_each(drop);
+}
+
 /// Freeing millions of small blocks takes a good part of a second, and nobody need wait for it.
 pub fn drop_aside(value: impl Send + 'static) {
     if rayon::current_num_threads() > 1 {

@@ -56,6 +56,11 @@ pub fn run(args: Args) -> Result<Exit> {
         ensure!(!wants_map, "a map is of two plans");
         return tabulate(&files, &args).map(|()| Exit::Done);
     };
+    if let Some(plans) = (!wants_map).then(|| Some([a.country()?, b.country()?])).flatten() {
+        show_changes(&Comparison::of_countries(plans.each_ref())?, args.json)?;
+        maps::drop_aside(plans);
+        return Ok(Exit::Done);
+    }
     let plans = rayon::join(|| a.plan(), || b.plan());
     let Some((a, b)) = plans.0?.zip(plans.1?) else {
         ensure!(!wants_map, "an answer without its tree or its instance cannot be drawn");

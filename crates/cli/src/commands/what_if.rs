@@ -8,8 +8,8 @@ use crate::solving::read_with_start;
 use crate::{logging, output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::{Answer, Status};
-use maps::plan::{Comparison, Drawing};
-use maps::variant::{Change, Variant};
+use maps::plan::{Comparison, Country, Drawing};
+use maps::variant::{Change, Variant, start_of};
 use maps::{Atlas, Budget};
 use std::path::{Path, PathBuf};
 
@@ -93,17 +93,20 @@ pub fn run(args: Args) -> Result<Exit> {
     if !solves {
         original.plan_files.warn_of_idle_detail();
     }
-    let input = Input::read_map(file)?;
+    let text = Input::text(file)?;
+    if let Some((front, variant)) = (!solves).then(|| args.repriced(&text, start.as_ref())).flatten() {
+        announce(&variant, output);
+        write(output, &front, &variant)?;
+        return finish(variant, original.json);
+    }
+    let input = Input::parse_map(file, text)?;
     let own_plan = || {
         let answer = start.as_ref()?.own_answer(&input)?;
         Some((draw(&input, &answer), answer))
     };
     let (variant, own) = rayon::join(|| args.change.apply(&input, output, Vec::new()), own_plan);
     let (mut variant, (plan, own)) = (variant?, own.unzip());
-    let (imported, words) = (&variant.imported, variant.words.replace(char::is_control, " "));
-    eprintln!("{}: {}, {words}.", output.display(), variant.origin);
-    imported.remarks.iter().for_each(|remark| eprintln!("{remark}"));
-    imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
+    announce(&variant, output);
 
     logging::show_remarks();
     if variant.rests_on_the_plan && own.is_none() && !solves {
@@ -124,20 +127,12 @@ pub fn run(args: Args) -> Result<Exit> {
     let (status, mut plan) = (old.status, plan.map(|(_, plan)| plan));
     let front = plan.as_ref().zip(old.edges.as_ref()).map(|(plan, edges)| variant.start(plan, edges));
     let front = front.transpose()?.unwrap_or_default();
-    output::write(output, |out| {
-        [&front, &variant.imported.file].iter().try_for_each(|own| out.write_all(own))
-    })?;
+    write(output, &front, &variant)?;
     drop(front);
     let Some(plan) = plan.take_if(|_| solves) else {
         maps::drop_aside((input, old, plan));
         old_saves.into_iter().for_each(Spent::discard);
-        if original.json {
-            let Variant { imported, words, .. } = variant;
-            show::json(
-                &serde_json::json!({"change": words, "warnings": imported.warnings, "obstacle": imported.obstacle}),
-            )?;
-        }
-        return Ok(Exit::Done);
+        return finish(variant, original.json);
     };
     drop((input, variant, old));
     let (exit, saves) =
@@ -150,6 +145,44 @@ pub fn run(args: Args) -> Result<Exit> {
         old_saves.into_iter().chain([saves]).for_each(Spent::discard);
     }
     Ok(if status.is_proved() { exit } else { exit.worst(Exit::Unproved) })
+}
+
+impl Args {
+    /// If only prices change, a file in pieces need not be read whole, nor its old plan drawn. It comes with any start.
+    fn repriced(&self, text: &[u8], start: Option<&Opened>) -> Option<(Vec<u8>, Variant<Vec<u8>>)> {
+        let hash = Country::hash_of(text).filter(|_| start.is_none_or(Opened::is_answer))?;
+        let (change, name) =
+            (self.change.change(Vec::new()), self.output.file_stem().unwrap_or_default().to_string_lossy());
+        let own_start = |given: &Opened| {
+            let answer = given.answers().into_iter().rfind(|own| own.instance.as_ref() == Some(&hash))?;
+            Some(start_of(&answer.edges?))
+        };
+        let (front, variant) = rayon::join(
+            || start.map_or(Some(Vec::new()), own_start),
+            || change.reprice(text, [&Input::name_of(&self.original.file), &name]),
+        );
+        front.zip(variant)
+    }
+}
+
+fn announce(Variant { imported, origin, words, .. }: &Variant<Vec<u8>>, output: &Path) {
+    eprintln!("{}: {origin}, {}.", output.display(), words.replace(char::is_control, " "));
+    imported.remarks.iter().for_each(|remark| eprintln!("{remark}"));
+    imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
+}
+
+fn write(path: &Path, front: &[u8], variant: &Variant<Vec<u8>>) -> Result<()> {
+    output::write(path, |out| [front, &variant.imported.file].iter().try_for_each(|own| out.write_all(own)))
+}
+
+/// Of one that is not solved here.
+fn finish(Variant { imported, words, .. }: Variant<Vec<u8>>, as_json: bool) -> Result<Exit> {
+    if as_json {
+        show::json(
+            &serde_json::json!({"change": words, "warnings": imported.warnings, "obstacle": imported.obstacle}),
+        )?;
+    }
+    Ok(Exit::Done)
 }
 
 /// The original's, if `start` is not that. One that is about another version of the file proves nothing of this one, and is only a start.
@@ -184,10 +217,9 @@ fn old_answer(
 }
 
 impl ChangeFlags {
-    fn apply(&self, input: &Input, output: &Path, laid: Vec<usize>) -> Result<Variant<Vec<u8>>> {
-        let Some(instance) = input.loaded.file() else { bail!("a synthetic tree has no routes") };
+    fn change(&self, laid: Vec<usize>) -> Change {
         let [force, ban, tariff, site] = [&self.force, &self.ban, &self.tariff, &self.site].map(Vec::clone);
-        let change = Change {
+        Change {
             force,
             ban,
             tariff,
@@ -198,9 +230,18 @@ impl ChangeFlags {
             too_far: self.too_far,
             per_premise: self.per_premise.clone(),
             laid,
-        };
+        }
+    }
+
+    fn apply(&self, input: &Input, output: &Path, laid: Vec<usize>) -> Result<Variant<Vec<u8>>> {
+        let Some(instance) = input.loaded.file() else { bail!("a synthetic tree has no routes") };
         let name = output.file_stem().unwrap_or_default().to_string_lossy();
-        Ok(change.apply_in_its_form(&input.bytes, instance, [&input.name, &name], &Budget::unlimited())?)
+        Ok(self.change(laid).apply_in_its_form(
+            &input.bytes,
+            instance,
+            [&input.name, &name],
+            &Budget::unlimited(),
+        )?)
     }
 }
 

@@ -21,6 +21,7 @@ use crate::read::{kinds, tags};
 use crate::roads::streets::Streets;
 use crate::roads::ways;
 use crate::{Budget, ImportError, limits};
+use rayon::prelude::*;
 
 const OSM_CREDIT: &str = "© OpenStreetMap contributors, ODbL.";
 
@@ -43,8 +44,8 @@ impl Import<'_> {
         };
         let tariffs = self.tariffs.as_ref().map_or(Ok(Tariffs::flat()), read_tariffs)?;
 
-        sites.iter_mut().for_each(|site| site.is_protected |= self.protects_all);
-        let region = Region::of(sites.iter().filter_map(|site| site.at));
+        sites.iter_mut().take_while(|_| self.protects_all).for_each(|site| site.is_protected = true);
+        let region = Region::of(sites.par_iter().filter_map(|site| site.at));
         let areas = Areas::read(self.avoid.as_ref(), reader, &region)?;
         budget.tell(Stage::Roads, 0, 1);
         let mut ways = ways::Ways::default();

@@ -4,7 +4,7 @@ use super::kept::Kept;
 use super::request::Import;
 use crate::error::quote;
 use crate::hashing::{HashMap, HashSet};
-use crate::parallel::drop_aside;
+use crate::parallel::drop_all;
 use crate::read::exchanges;
 use crate::read::gis::{Dataset, Reader, Tiles};
 use crate::read::report::{Kind, Report};
@@ -52,7 +52,7 @@ impl Import<'_> {
                     .zip(&sites.table.rows)
                     .map(|(site, row)| site.id.parse() == Ok(row.number));
                 let is_nameless = is_nameless.collect();
-                drop_aside(sites.table.rows);
+                drop_all(sites.table.rows);
                 sites.all.par_iter_mut().for_each(|site| {
                     site.at = site.at.map(earth::to_centimetres);
                     site.is_source |= are_exchanges && !site.is_unwanted;

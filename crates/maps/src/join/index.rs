@@ -4,8 +4,7 @@
 use crate::ImportError;
 use crate::earth::{self, Position};
 use rstar::primitives::{GeomWithData, Rectangle};
-use rstar::{AABB, Envelope, RTree, RTreeObject, SelectionFunction};
-use std::cell::Cell;
+use rstar::{AABB, Envelope, ParentNode, RTree, RTreeNode, RTreeObject};
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -62,9 +61,9 @@ pub(super) struct Glance<T> {
     outcome: Option<(Vec<T>, usize)>,
 }
 
-struct Search<'a> {
-    area: AABB<Position>,
-    visits: &'a Cell<usize>,
+struct Search<T> {
+    found: Vec<T>,
+    visits: usize,
     most_visits: usize,
 }
 
@@ -128,17 +127,15 @@ impl<T: Copy + Send> Index<T> {
 
     /// Also returns its visits.
     fn search(&self, [low, high]: [Position; 2], most_visits: usize) -> (Vec<T>, usize) {
-        let (mut found, visits) = (Vec::new(), &Cell::new(0));
+        let mut search = Search { found: Vec::new(), visits: 0, most_visits };
         let mut look = |west: f64, east: f64| {
             if east < self.bounds.lower()[0] || west > self.bounds.upper()[0] {
                 return;
             }
             let area = AABB::from_corners([west, low[1]], [east, high[1]]);
             for tree in self.trees.iter().filter(|tree| meet(&area, &tree.root().envelope())) {
-                found.extend(
-                    tree.locate_with_selection_function(Search { area, visits, most_visits })
-                        .map(|entry| entry.data),
-                );
+                search.visits += 1;
+                search.descend(tree.root(), &area);
             }
         };
         // Near a pole a search goes all the way round, and would find things twice.
@@ -146,7 +143,7 @@ impl<T: Copy + Send> Index<T> {
             true => look(-360.0, 360.0),
             false => [0.0, -360.0, 360.0].into_iter().for_each(|turn| look(low[0] + turn, high[0] + turn)),
         }
-        (found, visits.get())
+        (search.found, search.visits)
     }
 
     /// Whether the searches so far, with one of so many visits, are within the limit.
@@ -197,21 +194,19 @@ fn meet(one: &AABB<Position>, other: &AABB<Position>) -> bool {
     overlap(0) & overlap(1)
 }
 
-impl Search<'_> {
-    #[inline]
-    fn visit(&self, bounds: &AABB<Position>) -> bool {
-        self.visits.update(|visits| visits + 1);
-        self.visits.get() <= self.most_visits && meet(&self.area, bounds)
-    }
-}
-
-impl<T> SelectionFunction<Entry<T>> for Search<'_> {
-    fn should_unpack_parent(&self, bounds: &AABB<Position>) -> bool {
-        self.visit(bounds)
-    }
-
-    fn should_unpack_leaf(&self, entry: &Entry<T>) -> bool {
-        self.visit(&entry.envelope())
+impl<T: Copy> Search<T> {
+    /// The library's iterator keeps a stack, and takes twice as long. This is its order.
+    fn descend(&mut self, parent: &ParentNode<Entry<T>>, area: &AABB<Position>) {
+        self.visits += parent.children().len();
+        for child in parent.children().iter().rev() {
+            match child {
+                RTreeNode::Leaf(entry) if meet(area, &entry.envelope()) => self.found.push(entry.data),
+                RTreeNode::Parent(own) if meet(area, &own.envelope()) && self.visits <= self.most_visits => {
+                    self.descend(own, area)
+                }
+                _ => {}
+            }
+        }
     }
 }
 

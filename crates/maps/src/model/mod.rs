@@ -20,6 +20,7 @@ mod parties;
 mod partition;
 mod positions;
 pub mod recipe;
+pub mod repricing;
 mod rerun;
 pub mod slots;
 mod spare;

@@ -9,7 +9,7 @@ use super::spare::Spare;
 use super::straights::Straights;
 use super::{insides, openings, parties};
 use crate::error::quote;
-use crate::parallel::drop_aside;
+use crate::parallel::{self, drop_aside};
 use crate::price::ground::Ground;
 use crate::price::row::DROP;
 use crate::price::tariffs::Price;
@@ -26,6 +26,8 @@ use crate::{Budget, ImportError};
 use rayon::prelude::*;
 use steiner::format::{Amount, MAX_EDGES, MAX_VERTICES, Scale};
 use steiner::graph::TOO_DEAR;
+
+const SITES_AT_ONCE: usize = 1 << 18;
 
 /// What has been read and joined, before any site has its drops.
 pub(crate) struct Survey {
@@ -75,6 +77,7 @@ impl Survey {
             stranded::refuse(left_out.map(|(site, _)| site), &streets, rules)?;
         }
 
+        streets.drop_index();
         let positions = Vec::from_par_iter(
             served.par_iter().map(|(point, _)| point.place.as_ref().map(|place| place.at)),
         );
@@ -113,7 +116,8 @@ impl Survey {
         drop_aside(streets);
         let crossings = graph.add_sites(&served, &nodes, lets_through, budget)?;
         drop(served);
-        drop_aside((nodes, points, access, point_of));
+        drop((nodes, point_of));
+        rayon::join(|| parallel::drop_all(points), || parallel::drop_all(access));
         for (site, vertex) in sites.iter().zip(&vertices) {
             if let Some(detail) = vertex.and_then(|vertex| crossings.get(&vertex)) {
                 report.add(Kind::Barrier, &format!("site {}", site.id), detail, site.at);
@@ -134,7 +138,7 @@ impl Survey {
             Vec::from_iter(openings::add_gates(&mut sites, &mut draft).then(|| openings::NOTE.to_owned()));
         check_size(&draft)?;
 
-        let kept = || sites.iter().zip(&vertices).filter(|(_, vertex)| vertex.is_some());
+        let kept = || sites.par_iter().zip(&vertices).filter(|(_, vertex)| vertex.is_some());
         let count = |is_one: fn(&Site) -> bool| kept().filter(|(site, _)| is_one(site)).count();
         let (options, sources) = (count(|site| site.prize().is_some()), count(|site| site.is_source));
         let summary = format!(
@@ -161,16 +165,20 @@ impl Survey {
             spares_buildings,
             notes: own_notes,
         };
-        let mut legend = vec![Entry::Geographic];
-        legend.reserve_exact(
-            notes.len() + warnings.len() + sites.len() + report.findings.len() + 1 + draft.legend.len(),
-        );
-        legend.extend(notes.iter().chain(&warnings).cloned().map(Entry::Note));
-        legend.par_extend(sites.into_par_iter().map(|site| Entry::Site(site.into())));
-        legend.extend(report.findings.into_iter().map(|finding| Entry::Finding(finding.into())));
+        // From the end, so that neither the sites nor the entries are ever there twice.
+        let legend = &mut draft.legend;
+        parallel::reverse(legend);
+        legend.reserve_exact(2 + notes.len() + warnings.len() + sites.len() + report.findings.len());
         legend.push(Entry::Recipe(recipe.into()));
-        legend.par_extend(std::mem::take(&mut draft.legend));
-        draft.legend = legend;
+        legend.extend(report.findings.into_iter().rev().map(|finding| Entry::Finding(finding.into())));
+        while !sites.is_empty() {
+            let last = sites.par_drain(sites.len().saturating_sub(SITES_AT_ONCE)..).rev();
+            legend.par_extend(last.map(|site| Entry::Site(site.into())));
+            sites.shrink_to_fit();
+        }
+        legend
+            .extend(notes.iter().chain(&warnings).rev().cloned().map(Entry::Note).chain([Entry::Geographic]));
+        parallel::reverse(legend);
         Ok(Drafted { draft, remarks: [vec![summary], notes].concat(), warnings })
     }
 }

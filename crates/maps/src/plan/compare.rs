@@ -1,10 +1,13 @@
 //! What one plan adds to another, and drops from it.
 
+use super::alike::{self, Alike};
 use super::bill::{self, Bill};
 use super::columns::{fee, to_centimetres};
 use super::drawing::Drawing;
+use super::figures::Figures;
 use super::figures::difference::Difference;
 use super::items::Item;
+use super::layers::Plan;
 use super::overlap::Overlap;
 use super::twins::{self, Identity};
 use crate::amounts::decimal;
@@ -12,7 +15,7 @@ use crate::earth::{self, Position};
 use crate::join::Crowded;
 use crate::parallel::drop_aside;
 use crate::read::gis::write::Layer;
-use crate::read::gis::write::{self, Row};
+use crate::read::gis::write::{self, Row, Spool};
 use crate::read::gis::{Fields, Shape};
 use crate::{Budget, ImportError};
 use rayon::prelude::*;
@@ -67,13 +70,36 @@ pub struct Comparison {
 impl Comparison {
     /// From `a` to `b`. A cable's cost is shared out by length among its parts.
     pub fn new(a: &Drawing, b: &Drawing, budget: &Budget) -> Result<Self, ImportError> {
-        let (mut cables, mut sites, mut totals) = (Vec::new(), Vec::new(), BTreeMap::<String, Totals>::new());
-        let has_sites = !a.sites.is_empty() && !b.sites.is_empty();
-        let has_cables = !a.lacks_cables() && !b.lacks_cables();
-        let served = [a, b].map(|plan| if has_sites { plan.served() } else { Vec::new() });
-        let (has_twin, bills) = rayon::join(|| have_twins(&served), || rayon::join(|| a.bill(), || b.bill()));
-        let (has_twin, bills) = (has_twin?, <[_; 2]>::from(bills));
+        let bills = <[_; 2]>::from(rayon::join(|| a.bill(), || b.bill()));
         let figures = [a.figures_by(&bills[0]), b.figures_by(&bills[1])];
+        let has = [!a.sites.is_empty() && !b.sites.is_empty(), !a.lacks_cables() && !b.lacks_cables()];
+        Self::of([a, b], (bills.each_ref(), figures), has, Alike::new(), budget)
+    }
+
+    /// The same, but its layers lack what is kept just as it is.
+    pub fn of_countries(plans: [&Plan<Spool>; 2]) -> Result<Self, ImportError> {
+        let ((rests, alike), figures) = (alike::set_aside(plans), plans.map(Plan::figures));
+        Self::of(
+            rests.each_ref(),
+            (plans.map(|plan| &plan.bill), figures),
+            [true; 2],
+            alike,
+            &Budget::unlimited(),
+        )
+    }
+
+    /// The bills and the figures are of the whole plans, which also have what is `alike`.
+    fn of(
+        [a, b]: [&Drawing; 2],
+        (bills, figures): ([&Bill; 2], [Figures; 2]),
+        [has_sites, has_cables]: [bool; 2],
+        alike: Alike,
+        budget: &Budget,
+    ) -> Result<Self, ImportError> {
+        let totals = alike.into_iter().map(|(class, all)| (class, Totals { all, ..Totals::default() }));
+        let (mut cables, mut sites, mut totals) = (Vec::new(), Vec::new(), BTreeMap::from_iter(totals));
+        let served = [a, b].map(|plan| if has_sites { plan.served() } else { Vec::new() });
+        let has_twin = have_twins(&served)?;
         let own_sites = [0, 1].map(|side| {
             let own = served[side].iter().zip(&has_twin[side]).filter(|(_, is_kept)| !**is_kept);
             own.filter_map(|(site, _)| twins::id(&site.fields)).collect()
@@ -81,7 +107,7 @@ impl Comparison {
         let overlap = Overlap::new([&a.cables, &b.cables], &own_sites, figures[0].is_kin_of(&figures[1]));
         for (side, (plan, change)) in [(a, "dropped"), (b, "added")].into_iter().enumerate() {
             let split = |&(number, cable): &(usize, &Row)| {
-                let whole = Item { metres: earth::length(&cable.polyline), ..Item::of(&cable.fields) };
+                let whole = Item::measured(cable);
                 let parts = overlap.split(side, number, cable)?;
                 let parts = Vec::from_iter(parts.into_iter().map(|part| {
                     (
@@ -128,7 +154,7 @@ impl Comparison {
         drop_aside(overlap);
         let difference = figures[1].difference_from(&figures[0]);
         for (class, of_exchanges) in [(bill::CONNECTION, false), (bill::OPENING, true)] {
-            let all = bills.each_ref().map(|bill| if of_exchanges { &bill.openings } else { &bill.fees });
+            let all = bills.map(|bill| if of_exchanges { &bill.openings } else { &bill.fees });
             if !has_sites || all.iter().all(|own| own.served.sites == 0) {
                 continue;
             }
@@ -142,9 +168,9 @@ impl Comparison {
                 costs.for_each(|cost| fees.own[side].add(&Item { metres: 0.0, cost }));
             }
         }
-        let have_plans = bills.each_ref().map(Bill::has_plan);
-        let forgone = (has_sites && bills.iter().any(Bill::has_revenues))
-            .then(|| bills.map(|bill| Item { metres: 0.0, cost: bill.forgone.revenue }));
+        let have_plans = bills.map(Bill::has_plan);
+        let forgone = (has_sites && bills.into_iter().any(Bill::has_revenues))
+            .then(|| bills.map(|bill| Item { metres: 0.0, cost: bill.forgone.revenue.clone() }));
         Ok(Self {
             cables: Layer { name: "cables", shape: Some(Shape::Line), columns: &["change"], rows: cables },
             sites: Layer { name: "sites", shape: Some(Shape::Point), columns: &["change"], rows: sites },

@@ -61,6 +61,11 @@ impl Country {
         Ok(Self { hash: own.short_hash(), file, detail })
     }
 
+    /// Of any file in pieces.
+    pub fn hash_of(file: &[u8]) -> Option<String> {
+        File::open(start::split(file).1).ok().map(|own| own.short_hash())
+    }
+
     pub fn hash(&self) -> &str {
         &self.hash
     }

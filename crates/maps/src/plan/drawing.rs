@@ -80,15 +80,16 @@ impl Drawing {
     }
 
     pub(super) fn served(&self) -> Vec<&Row> {
-        let is_served = |site: &&Row| {
-            let is_wanted = site.fields.flag("serve") != Some(false);
-            let status = site.fields.text(&["status"]).filter(|_| is_of_plan(&site.fields));
-            is_wanted
-                && status
-                    .map_or(site.fields.flag("connected") != Some(false), |status| status == bill::SERVED)
-        };
-        self.sites.par_iter().filter(is_served).filter(|site| !site.polyline.is_empty()).collect()
+        self.sites.par_iter().filter(|site| is_served(site)).collect()
     }
+}
+
+/// With a place.
+pub(super) fn is_served(Row { polyline, fields }: &Row) -> bool {
+    let status = fields.text(&["status"]).filter(|_| is_of_plan(fields));
+    fields.flag("serve") != Some(false)
+        && status.map_or(fields.flag("connected") != Some(false), |status| status == bill::SERVED)
+        && !polyline.is_empty()
 }
 
 pub(super) fn is_drop(cable: &Row) -> bool {

@@ -1,6 +1,8 @@
 //! Metres and their cost, and sums of them that are the same in any order.
 
+use crate::earth;
 use crate::read::gis::Fields;
+use crate::read::gis::write::Row;
 use steiner::format::Amount;
 
 const STEPS_PER_METRE: f64 = 1e4;
@@ -16,6 +18,11 @@ impl Item {
         let number = |name| cable.cell(name).and_then(|text| text.parse::<f64>().ok());
         let metres = number("metres").or_else(|| Some(1e3 * number("km")?));
         Self { metres: metres.unwrap_or(0.0), cost: amount(cable, "cost").unwrap_or_default() }
+    }
+
+    /// By its course, and not by what it says.
+    pub fn measured(cable: &Row) -> Self {
+        Self { metres: earth::length(&cable.polyline), ..Self::of(&cable.fields) }
     }
 
     pub fn add(&mut self, other: &Self) {

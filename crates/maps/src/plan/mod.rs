@@ -1,5 +1,6 @@
 //! An answer as a plan: layers for a GIS, a bill of materials, and what it changes from another.
 
+mod alike;
 mod atlas;
 mod audit;
 mod bid;

@@ -23,7 +23,9 @@ pub fn are_marked(table: &Table, is_osm: bool) -> Result<bool, ImportError> {
     let cells = || filled.iter().map(|row| table.cell(row, SOURCE));
     let is_origin = |text: &str| text.eq_ignore_ascii_case(YES_OR_ORIGIN);
     let words = || cells().filter(|cell| yes_or_no(cell.text).is_none());
-    if words().next().is_none() && cells().filter(|cell| is_origin(cell.text)).count() < table.rows.len() {
+    let texts = || filled.par_iter().map(|row| table.cell(row, SOURCE).text);
+    let has_no_origin = filled.len() < table.rows.len() || !texts().all(is_origin);
+    if texts().all(|text| yes_or_no(text).is_some()) && has_no_origin {
         return Ok(true);
     }
     let has = |flag| cells().any(|cell| yes_or_no(cell.text) == Some(flag) && !is_origin(cell.text));

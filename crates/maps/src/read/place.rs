@@ -1,6 +1,6 @@
 //! Where a drop may end: at a point, or anywhere on a building's walls.
 
-use super::walls::Walls;
+use super::walls::{self, Walls};
 use crate::earth::{self, Plane, Position, STEPS_PER_DEGREE};
 use geo::line_intersection::{LineIntersection, line_intersection};
 use geo::{Coord, Line};
@@ -47,12 +47,13 @@ pub struct Place {
     /// From there to the farthest corner.
     pub radius: f64,
     plane: Plane,
-    walls: Walls,
+    /// A point has none.
+    walls: Option<Box<Walls>>,
 }
 
 impl Place {
     pub fn point(at: Position) -> Self {
-        Self { at, radius: 0.0, plane: Plane::at(at), walls: Walls::default() }
+        Self { at, radius: 0.0, plane: Plane::at(at), walls: None }
     }
 
     pub fn new(at: Position, outline: &Outline) -> Self {
@@ -67,22 +68,26 @@ impl Place {
             walls.extend(sides.map(|(&from, &to)| Line::new(from, to)));
         }
         place.radius = walls.iter().map(|wall| length(wall.start)).fold(0.0, f64::max);
-        place.walls = Walls::new(walls);
+        place.walls = (!walls.is_empty()).then(|| Walls::new(walls).into());
         place
     }
 
+    fn walls(&self) -> &Walls {
+        self.walls.as_deref().unwrap_or(&walls::NONE)
+    }
+
     pub fn is_point(&self) -> bool {
-        self.walls.all.is_empty()
+        self.walls.is_none()
     }
 
     /// A point is its own one corner.
     pub fn corners(&self) -> impl Iterator<Item = Position> {
-        let corners = self.walls.all.iter().map(|wall| self.plane.position(wall.start));
+        let corners = self.walls().all.iter().map(|wall| self.plane.position(wall.start));
         corners.chain(self.is_point().then_some(self.at))
     }
 
     pub fn sides(&self) -> impl Iterator<Item = [Position; 2]> {
-        self.walls.all.iter().map(|wall| [wall.start, wall.end].map(|end| self.plane.position(end)))
+        self.walls().all.iter().map(|wall| [wall.start, wall.end].map(|end| self.plane.position(end)))
     }
 
     /// Whether all of another's corners are in it, or on its walls.
@@ -99,7 +104,7 @@ impl Place {
         }
         let (step, mut stops) = (line.delta(), vec![0.0, 1.0]);
         let aside = |at: Coord| step.x * (at.y - line.start.y) - step.y * (at.x - line.start.x);
-        for wall in self.walls.near(line, 2.0 * SAME_METRES).iter() {
+        for wall in self.walls().near(line, 2.0 * SAME_METRES).iter() {
             let [from, to] = [wall.start, wall.end].map(aside);
             if from.abs() <= 2.0 * SAME_METRES * length(step) {
                 stops.push(foot(line, wall.start).0);
@@ -112,7 +117,7 @@ impl Place {
         stops.dedup();
         stops.windows(2).map(|pair| line.start + step * pair[0].midpoint(pair[1])).any(|spot| {
             let is_clear = |&wall: &Line| length(foot(wall, spot).1 - spot) > SAME_METRES;
-            self.surrounds(spot) && self.walls.near(Line::new(spot, spot), SAME_METRES).iter().all(is_clear)
+            self.surrounds(spot) && self.walls().near(Line::new(spot, spot), SAME_METRES).iter().all(is_clear)
         })
     }
 
@@ -140,14 +145,14 @@ impl Place {
         if self.is_point() {
             return Some(of_middle);
         }
-        let most = most.min(self.walls.range(self.plane.flat(segment[0])) + SAME_METRES);
+        let most = most.min(self.walls().range(self.plane.flat(segment[0])) + SAME_METRES);
         self.approaches(segment, most).min_by(|one, other| one.1.total_cmp(&other.1))
     }
 
     /// The same for each spot where a segment may be nearest to a building: opposite a corner, through a wall, and at its ends.
     pub fn approaches(&self, segment: [Position; 2], most: f64) -> impl Iterator<Item = (f64, f64)> {
         let road = Line::new(self.plane.flat(segment[0]), self.plane.flat(segment[1]));
-        let walls = self.walls.near(road, most);
+        let walls = self.walls().near(road, most);
         let walls = (0..walls.len()).map(move |wall| walls[wall]);
         let of_wall = move |wall: Line| {
             let crossing = match line_intersection(road, wall) {
@@ -170,7 +175,7 @@ impl Place {
                 && spot.x < wall.start.x + (spot.y - wall.start.y) / wall.dy() * wall.dx()
         };
         let eastward = Line::new(spot, Coord { x: self.radius, ..spot });
-        self.walls.near(eastward, 0.0).iter().filter(is_east).count() % 2 == 1
+        self.walls().near(eastward, 0.0).iter().filter(is_east).count() % 2 == 1
     }
 
     /// Its nearest point, and how far that is.
@@ -178,7 +183,7 @@ impl Place {
         if self.surrounds(spot) {
             return (spot, 0.0);
         }
-        let walls = self.walls.near(Line::new(spot, spot), self.walls.range(spot));
+        let walls = self.walls().near(Line::new(spot, spot), self.walls().range(spot));
         let feet = walls.iter().map(|&wall| foot(wall, spot).1).map(|foot| (foot, length(foot - spot)));
         feet.min_by(|one, other| one.1.total_cmp(&other.1)).unwrap_or((Coord::zero(), length(spot)))
     }
@@ -209,7 +214,7 @@ fn an_index_of_the_walls_changes_no_answer() {
     }));
     let outline = Outline::new(at, &[ring, vec![[9.0025, 48.0]]]);
     let (indexed, mut plain) = (Place::new(at, &outline), Place::point(at));
-    (plain.walls.all, plain.radius) = (indexed.walls.all.clone(), indexed.radius);
+    (plain.walls.get_or_insert_default().all, plain.radius) = (indexed.walls().all.clone(), indexed.radius);
     for _ in 0..2000 {
         let segment = [at; 2].map(|end| end.map(|degrees| degrees + dice.random_range(-0.003..0.003)));
         let most = dice.random_range(0.0..200.0);

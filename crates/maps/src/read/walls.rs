@@ -17,6 +17,8 @@ pub(super) struct Walls {
     index: Option<Box<RTree<Entry>>>,
 }
 
+pub(super) static NONE: Walls = Walls { all: Vec::new(), index: None };
+
 impl Walls {
     pub fn new(all: Vec<Line>) -> Self {
         let entry = |(number, wall): (usize, &Line)| {

@@ -6,7 +6,7 @@ use super::neighbours::Neighbours;
 use super::pieces::{Piece, Spot};
 use super::points::Point;
 use super::rules::Rules;
-use super::streets::{Foot, Segment, Streets};
+use super::streets::{Foot, Segment, Streets, Tap};
 use super::{halves, links};
 use crate::budget::Stage;
 use crate::earth::{Plane, Position};
@@ -21,16 +21,16 @@ use rayon::prelude::*;
 
 const BYTES_PER_TAP: usize = 500;
 /// The streets are cut for so many at a time.
-const SITES_PER_CUT: usize = 1 << 20;
+const SITES_PER_CUT: usize = 1 << 18;
 
 /// Nodes of the streets, each once.
 #[derive(Default)]
 pub struct Access {
-    pub drops: Vec<usize>,
+    pub drops: Box<[usize]>,
     /// Those of them whose drops do not leave the building at its nearest point, each with where it does.
-    pub doors: Vec<(usize, Position)>,
+    pub doors: Box<[(usize, Position)]>,
     /// Where lines enter its circle. Cable from outside passes one of these, and need go no further.
-    pub rim: Vec<usize>,
+    pub rim: Box<[usize]>,
     /// Its rim may still be empty, if the lines all lie inside.
     pub is_in_reach: bool,
 }
@@ -47,9 +47,8 @@ impl Access {
 }
 
 /// The same, before the streets are cut.
-#[derive(Default)]
-struct Taps {
-    feet: Vec<Foot>,
+struct Taps<F = Tap> {
+    feet: Vec<F>,
     rim: Vec<Spot>,
     is_in_reach: bool,
     /// Whether every drop runs through another site's building.
@@ -74,7 +73,7 @@ pub fn find<'a>(
         (all, parts) = search_twice(points, streets, ground, rules, budget)?;
     }
     for (point, foot) in gaps.feet {
-        all[point].feet.extend(parts.contains(&streets.pieces[foot.spot.piece].part).then_some(foot));
+        all[point].feet.extend(parts.contains(&streets.pieces[foot.spot.piece].part).then(|| foot.into()));
     }
     streets.keep(&parts, report);
     let findings = sites.filter_map(|(site, &point)| Some((site, all[point].finding(site, rules)?)));
@@ -82,7 +81,7 @@ pub fn find<'a>(
         report.add(kind, &format!("site {}", site.id), detail, site.at);
     }
     // A built drop of a few centimetres has become one node, and still serves its site.
-    let is_built = |foot: &mut Foot| {
+    let is_built = |foot: &mut Tap| {
         streets.way_of(foot.spot.piece).role == Role::ExistingDrop
             && foot.metres > 0.0
             && foot.metres <= TOUCH_METRES
@@ -91,29 +90,16 @@ pub fn find<'a>(
         all.par_iter_mut()
             .for_each(|taps| taps.rim.extend(taps.feet.extract_if(.., is_built).map(|foot| foot.spot)));
     }
-    for some in all.chunks(SITES_PER_CUT) {
+    let mut access = Vec::with_capacity(all.len());
+    // Each chunk's taps are gone before the next one's nodes are there.
+    for some in all.chunks_mut(SITES_PER_CUT) {
         budget.go_on()?;
         streets.cut_all(&Vec::from_par_iter(
             some.par_iter().flat_map_iter(|taps| taps.drops().chain(taps.rim.iter().copied())),
         ));
+        access.par_extend(some.par_iter_mut().map(|taps| taps.take_access(streets)));
     }
-    let nodes = |spots: &mut dyn Iterator<Item = Spot>| {
-        let mut nodes = Vec::from_iter(spots.filter_map(|spot| streets.node_at(spot)));
-        nodes.sort_unstable();
-        nodes.dedup();
-        nodes
-    };
-    let access = |taps: Taps| Access {
-        drops: nodes(&mut taps.drops()),
-        doors: taps
-            .feet
-            .iter()
-            .filter_map(|foot| foot.door.and_then(|door| Some((streets.node_at(foot.spot)?, door))))
-            .collect(),
-        rim: nodes(&mut taps.rim.iter().copied()),
-        is_in_reach: taps.is_in_reach,
-    };
-    Ok(all.into_par_iter().map(access).collect())
+    Ok(access)
 }
 
 /// With the existing cable, and without it.
@@ -180,30 +166,34 @@ fn search(
     };
     let beyond = match exchanges[..] {
         [] => islands::others(&nets, sites, open, budget)?,
-        _ => vec![Net::new(); sites.len()],
+        _ => Vec::new(),
     };
     let parts = nets.iter().chain(&beyond).flatten().copied().collect();
-    let tap = |(site, beyond): &(&Point, Net)| {
-        let mut taps = Taps::default();
+    let mut all = Vec::with_capacity(sites.len());
+    let tap = |(number, site): (usize, &Point)| {
+        let mut taps = Taps::of(Vec::new());
         if let Some(at) = site.wanted().filter(|_| !site.is_source()) {
-            let own = Vec::from_iter(beyond.iter().map(|&part| Net::from([part])));
+            let own = Vec::from_iter(beyond.get(number).into_iter().flatten().map(|&part| Net::from([part])));
             nets.iter().chain(&own).try_for_each(|net| taps.add(at, net, drops))?;
             taps.note_walls(at, drops)?;
         }
-        // A copy has no room to spare.
-        Ok::<_, ImportError>(Taps { feet: taps.feet.clone(), rim: taps.rim.clone(), ..taps })
+        Ok::<_, ImportError>(taps.kept())
     };
-    let (mut all, mut of_exchanges) = (Vec::with_capacity(sites.len()), feet.into_iter());
-    for (site, taps) in sites.iter().zip(budget.map(&Vec::from_iter(sites.iter().zip(beyond)), tap)) {
-        let mut taps = taps?;
-        budget.tell(Stage::Drops, all.len(), sites.len());
-        // Cable starts at an exchange, and must really get there.
-        if let Some(at) = site.wanted().filter(|_| site.is_source()) {
-            taps.feet.extend(of_exchanges.next().into_iter().flatten());
-            taps.note_walls(at, drops)?;
+    let mut of_exchanges = feet.into_iter();
+    for first in (0..sites.len()).step_by(SITES_PER_CUT) {
+        let some = Vec::from_iter(sites.iter().enumerate().skip(first).take(SITES_PER_CUT));
+        for (&(_, site), taps) in some.iter().zip(budget.map(&some, |&own| tap(own))) {
+            let mut taps = taps?;
+            budget.tell(Stage::Drops, all.len(), sites.len());
+            // Cable starts at an exchange, and must really get there.
+            if let Some(at) = site.wanted().filter(|_| site.is_source()) {
+                let mut own = Taps::of(of_exchanges.next().unwrap_or_default());
+                own.note_walls(at, drops)?;
+                taps = own.kept();
+            }
+            budget.spend(BYTES_PER_TAP * (taps.feet.len() + taps.rim.len()))?;
+            all.push(taps);
         }
-        budget.spend(BYTES_PER_TAP * (taps.feet.len() + taps.rim.len()))?;
-        all.push(taps);
     }
     Ok((all, parts))
 }
@@ -220,9 +210,20 @@ fn turns_back(streets: &Streets, segment: Segment, end: usize, near: &[Segment])
         .any(|ends| ends.contains(&own[end]) && ends.iter().any(|&at| is_behind(plane.flat(at))))
 }
 
-impl Taps {
-    fn drops(&self) -> impl Iterator<Item = Spot> {
-        self.feet.iter().map(|foot| foot.spot)
+impl Taps<Foot> {
+    fn of(feet: Vec<Foot>) -> Self {
+        Self { feet, rim: Vec::new(), is_in_reach: false, is_walled_in: false }
+    }
+
+    /// With no room to spare.
+    fn kept(&self) -> Taps {
+        let Self { ref feet, ref rim, is_in_reach, is_walled_in } = *self;
+        Taps {
+            feet: feet.iter().copied().map(Tap::from).collect(),
+            rim: rim.clone(),
+            is_in_reach,
+            is_walled_in,
+        }
     }
 
     /// A site gets new drops unless a road is within reach. Existing cable takes none away.
@@ -269,6 +270,31 @@ impl Taps {
         let clear = crossings.find(|crosses| !matches!(crosses, Ok(true))).transpose()?;
         self.is_walled_in = !self.feet.is_empty() && clear.is_none();
         Ok(())
+    }
+}
+
+impl Taps {
+    fn drops(&self) -> impl Iterator<Item = Spot> {
+        self.feet.iter().map(|foot| foot.spot)
+    }
+
+    /// Once the streets are cut for them.
+    fn take_access(&mut self, streets: &Streets) -> Access {
+        let nodes = |spots: &mut dyn Iterator<Item = Spot>| {
+            let mut nodes = Vec::from_iter(spots.filter_map(|spot| streets.node_at(spot)));
+            nodes.sort_unstable();
+            nodes.dedup();
+            nodes[..].into()
+        };
+        let drops = nodes(&mut self.drops());
+        let door = |foot: Tap| foot.door.and_then(|door| Some((streets.node_at(foot.spot)?, *door)));
+        let doors = Vec::from_iter(std::mem::take(&mut self.feet).into_iter().filter_map(door))[..].into();
+        Access {
+            drops,
+            doors,
+            rim: nodes(&mut std::mem::take(&mut self.rim).into_iter()),
+            is_in_reach: self.is_in_reach,
+        }
     }
 
     fn finding(&self, site: &Site, rules: Rules) -> Option<(Kind, String)> {

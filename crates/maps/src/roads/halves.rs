@@ -4,7 +4,7 @@
 use super::pieces::Spot;
 use super::points::Point;
 use super::rules::Rules;
-use super::streets::{Foot, Streets};
+use super::streets::{Foot, Streets, Tap};
 use crate::earth::{self, Plane, Position};
 use crate::join::{Crowded, Index, TOUCH_METRES};
 use crate::price::role::Role;
@@ -22,7 +22,7 @@ pub struct Gaps {
 /// `feet` are those of each point's drops.
 pub fn gaps<'a>(
     points: &[Point],
-    feet: impl Iterator<Item = &'a [Foot]>,
+    feet: impl Iterator<Item = &'a [Tap]>,
     streets: &Streets,
     rules: Rules,
 ) -> Result<Gaps, Crowded> {

@@ -11,6 +11,8 @@ use crate::read::place::Place;
 use crate::{Budget, ImportError};
 use std::collections::{BTreeMap, BTreeSet};
 
+const SITES_PER_SAMPLE: usize = 32;
+
 /// Parts that one plan can use together.
 pub type Net = BTreeSet<usize>;
 
@@ -26,12 +28,19 @@ pub fn of_exchanges(
 ) -> Result<(Net, Vec<Vec<Foot>>), ImportError> {
     let part = |foot: &Foot| drops.streets.pieces[foot.spot.piece].part;
     let open = drops.through_buildings();
-    let homes = all_homes(sites, open, &|_| true, budget)?;
-    let settled: Net = homes.into_iter().flatten().flatten().collect();
+    let nearest = budget.map(exchanges, |at| open.all(at, &|_| true)).collect::<Result<Vec<_>, _>>()?;
+    let homes_of = |sites: &[&Place]| {
+        all_homes(sites, open, &|_| true, budget)
+            .map(|all| Net::from_iter(all.into_iter().flatten().flatten()))
+    };
+    // Only an exchange beside a scrap needs all of them, and a few sites nearly always show that there is none.
+    let mut settled = homes_of(&Vec::from_iter(sites.iter().copied().step_by(SITES_PER_SAMPLE)))?;
+    if nearest.iter().filter_map(|feet| feet.first()).any(|foot| !settled.contains(&part(foot))) {
+        settled = homes_of(sites)?;
+    }
     let mut all = Vec::new();
-    for &at in exchanges {
+    for (&at, mut feet) in exchanges.iter().zip(nearest) {
         budget.go_on()?;
-        let mut feet = open.all(at, &|_| true)?;
         // A scrap that leads to no site does not make the drop to the street too long.
         if feet.first().is_some_and(|foot| !settled.contains(&part(foot))) {
             feet.extend(open.all(at, &|piece| settled.contains(&piece.part))?);

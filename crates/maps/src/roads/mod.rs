@@ -6,6 +6,7 @@
 pub mod access;
 pub mod chains;
 pub mod drops;
+mod feet;
 mod halves;
 mod islands;
 mod junctions;

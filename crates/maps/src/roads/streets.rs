@@ -1,6 +1,7 @@
 //! The joined lines as a graph that can be searched by place, and cut anywhere.
 
 use super::chains::{self, Tracing};
+pub use super::feet::{Approach, Foot, Segment, Tap};
 use super::legs::Legs;
 use super::pieces::{Piece, SAME_METRES, Spot};
 use super::ways::{Way, Ways};
@@ -18,28 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, RangeInclusive};
 
 const BYTES_PER_FINDING: usize = 600;
-
-/// One of the [legs](super::legs), by its number.
-pub type Segment = usize;
-
-/// Where a segment comes nearest to some place.
-#[derive(Clone, Copy)]
-pub struct Foot {
-    pub spot: Spot,
-    pub segment: Segment,
-    pub share: f64,
-    pub metres: f64,
-    /// Whether the way to it slants round the end of a forbidden barrier.
-    pub rounds_barrier: bool,
-    /// Where its drop leaves a building, if not at the nearest point.
-    pub door: Option<Position>,
-}
-
-impl Foot {
-    pub fn drop_from(&self, place: &Place) -> [Position; 2] {
-        self.door.map_or_else(|| place.drop_to(self.spot.at), |door| [door, self.spot.at])
-    }
-}
+const PIECES_PER_CHUNK: usize = 1024;
 
 pub struct Streets {
     pub ways: Vec<Way>,
@@ -56,8 +36,8 @@ pub struct Streets {
     pub links: Vec<[usize; 2]>,
     /// So many of them, at the start, are between roads.
     pub gaps: usize,
-    /// By piece, and by centimetres along it.
-    cuts: Vec<BTreeMap<u64, usize>>,
+    /// By piece, each node after its centimetres along that, in order.
+    cuts: Vec<Vec<(u64, usize)>>,
     index: Index<Segment>,
     roles: Vec<Role>,
 }
@@ -74,7 +54,7 @@ impl Streets {
         let index = Index::new(segments).for_wide_searches();
         let roles = [Role::Road, Role::Existing, Role::ExistingDrop].into_iter();
         let roles = roles.filter(|&role| ways.iter().any(|way| way.role == role)).collect();
-        let cuts = vec![BTreeMap::new(); pieces.len()];
+        let cuts = vec![Vec::new(); pieces.len()];
         Self {
             ways,
             nodes,
@@ -198,7 +178,8 @@ impl Streets {
         most: f64,
         is_wanted: impl Fn(&Piece) -> bool,
     ) -> Result<Vec<Foot>, Crowded> {
-        self.feet_from(centre, 0.0, most, is_wanted, std::cell::LazyCell::new(|| Place::point(centre)))
+        let place = std::cell::LazyCell::new(|| Place::point(centre));
+        self.approaches_from(centre, 0.0, most, is_wanted, place).map(|all| self.landed(all))
     }
 
     /// The same, from a point or from walls.
@@ -208,24 +189,54 @@ impl Streets {
         most: f64,
         is_wanted: impl Fn(&Piece) -> bool,
     ) -> Result<Vec<Foot>, Crowded> {
-        self.feet_from(place.at, place.radius, most, is_wanted, place)
+        self.approaches(place, most, is_wanted).map(|all| self.landed(all))
+    }
+
+    pub fn approaches(
+        &self,
+        place: &Place,
+        most: f64,
+        is_wanted: impl Fn(&Piece) -> bool,
+    ) -> Result<Vec<Approach>, Crowded> {
+        self.approaches_from(place.at, place.radius, most, is_wanted, place)
+    }
+
+    fn landed(&self, all: Vec<Approach>) -> Vec<Foot> {
+        all.into_iter().map(|own| self.land(own)).collect()
+    }
+
+    pub fn land(&self, Approach { segment, share, metres }: Approach) -> Foot {
+        self.foot(segment, (share, metres))
     }
 
     /// Many searches find nothing, and then need no place to be worked out.
-    fn feet_from(
+    fn approaches_from(
         &self,
         centre: Position,
         radius: f64,
         most: f64,
         is_wanted: impl Fn(&Piece) -> bool,
         place: impl Deref<Target = Place>,
-    ) -> Result<Vec<Foot>, Crowded> {
-        let mut segments = self.segments(centre, most + radius)?;
-        segments.retain(|&segment| is_wanted(self.piece_of(segment)));
-        let foot = |segment| Some(self.foot(segment, place.foot(self.ends(segment), most)?));
-        let mut feet: Vec<_> = segments.into_iter().filter_map(foot).collect();
-        feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));
-        Ok(feet)
+    ) -> Result<Vec<Approach>, Crowded> {
+        let segments = self.index.around(centre, most + radius)?;
+        let approach = |&segment: &Segment| {
+            Some(self.piece_of(segment)).filter(|piece| piece.is_used && is_wanted(piece))?;
+            place.foot(self.ends(segment), most).map(|(share, metres)| Approach { segment, share, metres })
+        };
+        let mut all = Vec::with_capacity(segments.len());
+        all.extend(segments.iter().filter_map(approach));
+        all.sort_unstable_by(|one, other| {
+            one.metres.total_cmp(&other.metres).then(one.segment.cmp(&other.segment))
+        });
+        Ok(all)
+    }
+
+    /// Nothing can be found by its place from then on.
+    pub fn drop_index(&mut self) {
+        drop_aside((
+            std::mem::take(&mut self.legs),
+            std::mem::replace(&mut self.index, Index::new([].into_iter())),
+        ));
     }
 
     pub fn foot(&self, segment: Segment, (share, metres): (f64, f64)) -> Foot {
@@ -247,11 +258,11 @@ impl Streets {
 
     /// The node at a spot, which is made if need be.
     pub fn cut(&mut self, spot: Spot) -> usize {
-        self.end_at(spot).unwrap_or_else(|| {
-            *self.cuts[spot.piece].entry(centimetres(spot.along)).or_insert_with(|| {
-                self.nodes.push(spot.at);
-                self.nodes.len() - 1
-            })
+        self.node_at(spot).unwrap_or_else(|| {
+            let (cuts, along) = (&mut self.cuts[spot.piece], centimetres(spot.along));
+            cuts.insert(cuts.partition_point(|own| own.0 < along), (along, self.nodes.len()));
+            self.nodes.push(spot.at);
+            self.nodes.len() - 1
         })
     }
 
@@ -268,29 +279,40 @@ impl Streets {
         let mut nodes = vec![0; spots.len()];
         turns.iter().zip(self.nodes.len()..).for_each(|(&turn, node)| nodes[turn] = node);
         self.nodes.par_extend(turns.into_par_iter().map(|turn| spots[turn].at));
-        self.cuts.par_iter_mut().enumerate().for_each(|(piece, cuts)| {
-            let own = new[new.partition_point(|own| own.0 < piece)..].iter().take_while(|own| own.0 == piece);
-            cuts.extend(own.map(|&(_, along, turn)| (along, nodes[turn])));
+        self.cuts.par_chunks_mut(PIECES_PER_CHUNK).enumerate().for_each(|(chunk, all)| {
+            let [from, to] =
+                [chunk, chunk + 1].map(|end| new.partition_point(|own| own.0 < end * PIECES_PER_CHUNK));
+            for own in new[from..to].chunk_by(|one, next| one.0 == next.0) {
+                let cuts = &mut all[own[0].0 % PIECES_PER_CHUNK];
+                cuts.reserve_exact(own.len());
+                cuts.extend(own.iter().map(|&(_, along, turn)| (along, nodes[turn])));
+                cuts.sort();
+            }
         });
     }
 
     pub fn node_at(&self, spot: Spot) -> Option<usize> {
-        self.end_at(spot).or_else(|| self.cuts[spot.piece].get(&centimetres(spot.along)).copied())
+        let cuts = &self.cuts[spot.piece];
+        let cut = || cuts.binary_search_by_key(&centimetres(spot.along), |own| own.0).ok();
+        self.end_at(spot).or_else(|| Some(cuts[cut()?].1))
     }
 
     /// The nodes on this much of a piece, in order, and how far along it each is.
     pub fn stops(&self, piece: usize, span: RangeInclusive<f64>) -> impl Iterator<Item = (usize, f64)> {
-        let cuts = self.cuts[piece].range(centimetres(*span.start())..=centimetres(*span.end()));
+        let (cuts, [first, last]) =
+            (&self.cuts[piece], [span.start(), span.end()].map(|&end| centimetres(end)));
+        let cuts =
+            cuts[cuts.partition_point(|own| own.0 < first)..].iter().take_while(move |own| own.0 <= last);
         let Piece { ends: [from, to], .. } = self.pieces[piece];
         let metres = self.pieces[piece].metres();
         let first = (*span.start() <= SAME_METRES).then_some((from, 0.0));
         let last = (*span.end() >= metres - SAME_METRES).then_some((to, metres));
-        first.into_iter().chain(cuts.map(|(&along, &node)| (node, along as f64 / 100.0))).chain(last)
+        first.into_iter().chain(cuts.map(|&(along, node)| (node, along as f64 / 100.0))).chain(last)
     }
 
     /// Each piece, with each node that it was cut at.
     fn all_cuts(&self) -> impl Iterator<Item = (usize, usize)> {
-        self.cuts.iter().enumerate().flat_map(|(piece, cuts)| cuts.values().map(move |&node| (piece, node)))
+        self.cuts.iter().enumerate().flat_map(|(piece, cuts)| cuts.iter().map(move |own| (piece, own.1)))
     }
 
     pub fn find_parts(&mut self) {

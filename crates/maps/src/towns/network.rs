@@ -10,6 +10,7 @@ use crate::price::role::Role;
 use crate::read::gis::Region;
 use crate::read::site::Demand;
 use crate::{Budget, ImportError};
+use rayon::prelude::*;
 use steiner::format::Scale;
 
 pub struct Town {
@@ -47,7 +48,7 @@ impl Network {
     }
 
     pub fn region(&self) -> Region {
-        Region::of(self.positions())
+        Region::of(Vec::from_iter(self.positions()).into_par_iter())
     }
 
     pub fn name(&self, place: usize) -> String {

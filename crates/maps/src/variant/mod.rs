@@ -6,15 +6,19 @@
 mod along;
 mod forcing;
 mod ground;
+mod made;
 mod near;
 mod notes;
 mod origin;
+mod prices;
 pub(crate) mod pricing;
 mod routes;
 mod sites;
 mod trend;
 
 pub(crate) use notes::{is_of_pricing, strip};
+
+pub use made::{Variant, start_of};
 
 use crate::import::Imported;
 use crate::model::draft::Draft;
@@ -23,16 +27,16 @@ use crate::model::insides;
 use crate::model::legend::Entry;
 use crate::model::limit::{Limit, TooFar};
 use crate::model::lineage::Lineage;
+use crate::model::recipe::Recipe;
 use crate::model::survey::Drafted;
 use crate::parallel::drop_aside;
-use crate::plan::{Atlas, Drawing};
+use crate::read::site::Demand;
 use crate::{Budget, ImportError, limits};
 use ground::Routes;
 use serde::Deserialize;
 use std::collections::HashSet;
-use std::sync::Arc;
 use steiner::Instance;
-use steiner::format::{Amount, start};
+use steiner::format::Amount;
 use trend::Trend;
 
 /// The texts are as `gridwise what-if --help` explains them.
@@ -52,7 +56,7 @@ pub struct Change {
     /// An amount, or `all`.
     #[serde(deserialize_with = "number_or_text")]
     pub per_premise: Option<String>,
-    /// The [edges](Atlas::laid_edges) of the original's plan, if that is at hand. Of cables that lie on one another, it forces the plan's.
+    /// The [edges](crate::Atlas::laid_edges) of the original's plan, if that is at hand. Of cables that lie on one another, it forces the plan's.
     #[serde(skip)]
     pub laid: Vec<usize>,
 }
@@ -61,17 +65,6 @@ pub struct Change {
 fn number_or_text<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
     let json = Option::<Box<serde_json::value::RawValue>>::deserialize(deserializer)?;
     Ok(json.as_deref().map(crate::read::gis::Fields::plain))
-}
-
-pub struct Variant<F = String> {
-    pub imported: Imported<F>,
-    /// The instance that the first of its changes was made to, and all of them in words.
-    pub origin: String,
-    pub words: String,
-    /// Whether it might be another for other [`Change::laid`]. With none it is then a guess, and must not be used.
-    pub rests_on_the_plan: bool,
-    /// Whether its vertices are still the original's.
-    keeps_numbers: bool,
 }
 
 impl Change {
@@ -105,7 +98,9 @@ impl Change {
         form: Form,
         budget: &Budget,
     ) -> Result<Variant<Vec<u8>>, ImportError> {
-        self.written(file, instance, names, budget, |draft, name| draft.bytes(name, Some(form)))
+        let anew =
+            || self.written(file, instance, names, budget, |draft, name| draft.bytes(name, Some(form)));
+        (form == Form::Pieces).then(|| self.reprice(file, names)).flatten().map_or_else(anew, Ok)
     }
 
     fn written<F>(
@@ -208,7 +203,9 @@ impl Change {
         imported.warnings.extend(cut_off.filter(|_| imported.obstacle.is_none()));
         let words = words.join("; ");
         let trend = if is_of_roads { trend.after(lineage.trend) } else { 0 };
-        notes::write(&mut draft, Lineage { variant_of: ancestors, trend, ..lineage }, &origin, &words, loss);
+        let has_prizes = draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
+        let lineage = Lineage { variant_of: ancestors, trend, ..lineage };
+        notes::write(&mut draft.legend, has_prizes, lineage, [&origin, &words], loss);
         let keeps_numbers = !is_imported_again;
         Ok((draft, Variant { imported, origin, words, rests_on_the_plan: has_rivals, keeps_numbers }))
     }
@@ -247,11 +244,8 @@ impl Change {
         budget: &Budget,
     ) -> Result<(Drafted, HashSet<String>), ImportError> {
         let mut recipe = origin::recipe(&draft)?;
-        let (prices, rules) = (recipe.prices(&draft), recipe.rules);
-        for tariff in &self.tariff {
-            words.push(recipe.change_tariff(tariff, &draft)?);
-        }
-        prices.into_iter().zip(recipe.prices(&draft)).for_each(|(old, new)| trend.add(old, new));
+        let rules = recipe.rules;
+        self.change_tariffs(&mut recipe, &draft, words, trend)?;
         if let Some(reach) = self.reach {
             recipe.rules.reach = (reach != 0.0).then_some(reach);
             words.push(recipe.rules.reach.map_or("drops".into(), |reach| format!("reach {reach} m")));
@@ -270,6 +264,24 @@ impl Change {
         Ok((survey.draft(budget)?, left_out))
     }
 
+    fn change_tariffs(
+        &self,
+        recipe: &mut Recipe,
+        draft: &Draft,
+        words: &mut Vec<String>,
+        trend: &mut Trend,
+    ) -> Result<(), ImportError> {
+        if self.tariff.is_empty() {
+            return Ok(());
+        }
+        let prices = recipe.prices(draft);
+        for tariff in &self.tariff {
+            words.push(recipe.change_tariff(tariff, draft)?);
+        }
+        prices.into_iter().zip(recipe.prices(draft)).for_each(|(old, new)| trend.add(old, new));
+        Ok(())
+    }
+
     fn edit(&self, draft: &mut Draft, words: &mut Vec<String>) -> Result<(), ImportError> {
         if self.reach.is_some() {
             return Err(ImportError("only a plan along roads has a reach".into()));
@@ -281,48 +293,6 @@ impl Change {
         for site in &self.site {
             words.push(sites::change_in_graph(draft, site)?);
         }
-        Ok(())
-    }
-}
-
-impl<F: AsRef<[u8]>> Variant<F> {
-    /// Fails if it rests on the original's plan, and that has not been found yet.
-    pub fn require_plan(&self, original: &api::Answer) -> Result<(), ImportError> {
-        match self.rests_on_the_plan && original.edges.is_none() && !original.status.is_proved() {
-            true => Err(ImportError(
-                "several cables lie where one is forced, and the original has no plan yet that shows which is meant".into(),
-            )),
-            false => Ok(()),
-        }
-    }
-
-    /// The old plan as a starting tree, to go in front of the file. `edges` are its answer's.
-    pub fn start(&self, plan: &Drawing, edges: &[api::Edge]) -> Result<Vec<u8>, ImportError> {
-        if self.imported.obstacle.is_some() {
-            return Ok(Vec::new());
-        }
-        let file = self.imported.file.as_ref();
-        let ends = match self.keeps_numbers {
-            true => edges.iter().map(|&(from, to, _)| [from, to]).collect(),
-            false => {
-                let instance = Instance::read(file).map_err(|error| ImportError(error.to_string()))?;
-                let atlas = Atlas::new(file, Arc::new(instance));
-                let ends = atlas.edges_along(plan)?;
-                drop_aside(atlas);
-                ends
-            }
-        };
-        Ok(start::write(ends.into_iter()))
-    }
-
-    /// Puts that in front of it.
-    pub fn start_from(&mut self, plan: &Drawing, edges: &[api::Edge]) -> Result<(), ImportError>
-    where
-        F: Into<Vec<u8>> + TryFrom<Vec<u8>> + Default,
-    {
-        let mut all = self.start(plan, edges)?;
-        all.append(&mut std::mem::take(&mut self.imported.file).into());
-        self.imported.file = all.try_into().ok().expect("a start is text");
         Ok(())
     }
 }

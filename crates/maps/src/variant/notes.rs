@@ -4,7 +4,7 @@ use crate::model::cut_off::NO_PLAN;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
 use crate::model::lineage::Lineage;
-use crate::read::site::{Demand, FORGONE_NOTE};
+use crate::read::site::FORGONE_NOTE;
 use std::collections::BTreeSet;
 
 /// The page looks for a job's relatives among those with this note.
@@ -33,6 +33,12 @@ pub fn cut_off(draft: &Draft, sites: &BTreeSet<usize>) -> Option<String> {
     (count > 0).then(|| format!("{CUT_OFF}{names}. Revenues that are forgone for that: {count}."))
 }
 
+pub fn tell_of_a_loss(legend: &[Entry]) -> bool {
+    legend.iter().any(
+        |entry| matches!(entry, Entry::Note(note) if note.starts_with(CUT_OFF) || note.starts_with(NO_PLAN)),
+    )
+}
+
 /// Whether it is about a variant at a price for each premise, and not about the map.
 pub fn is_of_pricing(note: &str) -> bool {
     note == PRICED || note == BARE || note.starts_with(VARIANT)
@@ -49,11 +55,16 @@ pub fn strip(draft: &mut Draft) {
 }
 
 /// `loss` tells of the sites that are cut off.
-pub fn write(draft: &mut Draft, lineage: Lineage, origin: &str, words: &str, loss: Option<String>) {
-    let is_priced = draft.legend.iter().any(|entry| matches!(entry, Entry::Priced(_)));
-    let has_revenues = !is_priced && draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
-    let is_forgone = |entry: &Entry| matches!(entry, Entry::Note(note) if note == FORGONE_NOTE);
-    draft.legend.retain(|entry| !is_forgone(entry));
+pub fn write(
+    legend: &mut Vec<Entry>,
+    has_prizes: bool,
+    lineage: Lineage,
+    [origin, words]: [&str; 2],
+    loss: Option<String>,
+) {
+    let is_priced = legend.iter().any(|entry| matches!(entry, Entry::Priced(_)));
+    let has_revenues = !is_priced && has_prizes;
+    legend.retain(|entry| !matches!(entry, Entry::Note(note) if note == FORGONE_NOTE));
     // A list of jobs has room for only the first notes, and must say what a cost is.
     let forgone = has_revenues.then(|| FORGONE_NOTE.to_owned());
     let notes = [format!("{VARIANT}{origin}`: {words}.")].into_iter();
@@ -61,5 +72,5 @@ pub fn write(draft: &mut Draft, lineage: Lineage, origin: &str, words: &str, los
     let Lineage { variant_of, trend, has_new_rules, .. } = lineage;
     let others = [(trend != 0).then_some(Entry::Trend(trend)), has_new_rules.then_some(Entry::NewRules)];
     let lineage = [Entry::VariantOf(variant_of)].into_iter().chain(others.into_iter().flatten());
-    draft.legend.splice(..0, lineage.chain(notes.map(Entry::Note)));
+    legend.splice(..0, lineage.chain(notes.map(Entry::Note)));
 }

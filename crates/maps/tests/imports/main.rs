@@ -41,6 +41,7 @@ mod pyramids;
 mod questions;
 mod readers;
 mod redrawn;
+mod repricing;
 mod round_trip;
 mod saved;
 mod schemas;

@@ -3,7 +3,7 @@
 use crate::town::*;
 use api::Answer;
 use gridwise_maps::gis::write::Layer;
-use gridwise_maps::plan::{Catalogue, Country, Detail};
+use gridwise_maps::plan::{Catalogue, Comparison, Country, Detail};
 use gridwise_maps::variant::Change;
 use gridwise_maps::{Atlas, Budget, Form, Rules, TooFar};
 use rand::{Rng, SeedableRng};
@@ -57,7 +57,7 @@ fn parse(file: &[u8]) -> Instance {
 }
 
 /// All that the solver knows of it.
-fn problem(file: &[u8]) -> String {
+pub fn problem(file: &[u8]) -> String {
     let own = parse(file);
     own.read_coordinates(file).unwrap();
     let places =
@@ -151,6 +151,24 @@ fn districts_open_the_same_exchanges_and_place_the_same_equipment() {
         let laying = country.lay(solved.answer.edges.as_ref().unwrap()).unwrap();
         laying.draw(&solved.answer, &|_| ()).unwrap().write_geojson(&mut parted).unwrap();
         assert!(whole == parted, "seed {seed}");
+    }
+}
+
+#[test]
+fn countries_compare_as_their_whole_plans_do() {
+    for (number, town) in counties().into_iter().enumerate() {
+        let other = county(number as u64 + 1 + u64::from(number == 3), number % 2 == 0);
+        let other = Town { tariffs: Some("class,price\nresidential,1\ndrop,7\n"), ..other };
+        let solved = [town, other].map(|own| (written(&own.request(), Form::Pieces), own.plan().answer));
+        let countries = solved.map(|(file, answer)| (Country::new(file, Detail::default()).unwrap(), answer));
+        let plans = countries
+            .each_ref()
+            .map(|(own, answer)| own.lay_answer(answer, None).unwrap().draw(answer, &|_| ()).unwrap());
+        let parted = Comparison::of_countries(plans.each_ref()).unwrap();
+        let [a, b] = plans.map(|own| own.unpacked().into_drawing());
+        let whole = Comparison::new(&a, &b, &Budget::unlimited()).unwrap();
+        assert_eq!(json!(parted.summary()), json!(whole.summary()), "{number}");
+        assert!(number == 3 || parted.sites.rows.len() < whole.sites.rows.len());
     }
 }
 

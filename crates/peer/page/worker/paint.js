@@ -11,8 +11,8 @@ const LEAST_ROUND = 1.2;
 
 const clamp = (least, value, most) => Math.max(least, Math.min(most, value));
 
-/** A country's tile has one dot and one stub for each two pixels, which must fill them. */
-const THINNED = { radius: 0.9, width: 0.9 };
+/** A country's tile has one dot and one stub for each two pixels, which must fill them. A line of one painted pixel is far quicker than a wider one. */
+const THINNED = { radius: 0.9, width: 0.79 };
 
 /** All that can show in a tile. */
 export function boxOfTile([zoom, column, row]) {

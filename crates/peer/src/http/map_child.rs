@@ -11,6 +11,9 @@ use protocol::Mib;
 use std::cell::Cell;
 use std::io::Write;
 
+/// A budget is asked for the most that any file of such a size could take. A country takes a quarter of that.
+const OVERESTIMATE: u64 = 4;
+
 /// If this process was started for a peer's request, it does that work and exits.
 pub fn serve_if_child() {
     if std::env::args_os().skip(1).eq([child::ARGUMENT]) {
@@ -23,8 +26,9 @@ fn work(inputs: Vec<Vec<u8>>, reply: &mut dyn Write) -> Done {
     let (task, most): (Task, Mib) = from_json(&mut inputs)?;
     // What says itself that it cannot fit, as a packed file does, need not fill the memory to find that out.
     let is_hopeless = Cell::new(false);
+    let spare = if most >= mebibytes(child::AMPLE_ROOM) { OVERESTIMATE } else { 1 };
     let grant = |bytes| {
-        is_hopeless.set(is_hopeless.get() || mebibytes(bytes) > most);
+        is_hopeless.set(is_hopeless.get() || mebibytes(bytes / spare) > most);
         !is_hopeless.get()
     };
     let budget = &Budget::new(&grant);

@@ -12,7 +12,7 @@ use super::state::Shared;
 use api::{ErrorKind, job_name};
 use axum::body::Body;
 use axum::response::Response;
-use maps::variant::Change;
+use maps::variant::{Change, Variant, start_of};
 use maps::{Atlas, Budget, Form};
 use serde::Serialize;
 use std::io::Write;
@@ -59,6 +59,24 @@ pub fn vary(
     budget: &Budget,
     reply: &mut dyn Write,
 ) -> Done {
+    let repriced = delivery.attached.then(|| change.reprice(&job.file, [&job.answer.name; 2])).flatten();
+    let variant = match repriced {
+        Some(mut own) => {
+            own.imported.file.splice(..0, job.answer.edges.as_deref().map(start_of).unwrap_or_default());
+            own
+        }
+        None => changed(change, job, delivery, budget)?,
+    };
+    let name = job_name(&format!("{}: {}", variant.origin, variant.words));
+    delivery.write(name, variant.imported, |variant| VariantReply { variant, parameters }, reply)
+}
+
+fn changed(
+    change: &Change,
+    job: Job,
+    delivery: Delivery,
+    budget: &Budget,
+) -> Result<Variant<Vec<u8>>, api::Error> {
     let Job { file, loaded, answer } = job;
     let Some(instance) = loaded.into_file() else {
         return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
@@ -79,6 +97,5 @@ pub fn vary(
     if let Some((drawing, edges)) = drawing.zip(edges) {
         variant.start_from(&drawing, edges).map_err(|error| bad_input(error).0)?;
     }
-    let name = job_name(&format!("{}: {}", variant.origin, variant.words));
-    delivery.write(name, variant.imported, |variant| VariantReply { variant, parameters }, reply)
+    Ok(variant)
 }

@@ -7,6 +7,7 @@ use super::purpose::Purpose;
 use super::reader::Reader;
 use crate::ImportError;
 use crate::earth::{self, Position};
+use rayon::prelude::*;
 
 /// A layer for a whole county may have nothing nearer to one of its towns than this.
 const NEAR_KILOMETRES: f64 = 100.0;
@@ -20,8 +21,9 @@ fn circle(mut places: impl Iterator<Item = Position>) -> Option<(Position, f64)>
 }
 
 impl Region {
-    pub fn of(places: impl Iterator<Item = Position>) -> Self {
-        Self(circle(places))
+    pub fn of(places: impl ParallelIterator<Item = Position> + Clone) -> Self {
+        let radius = |centre| places.clone().map(|at| earth::kilometres(centre, at)).reduce(|| 0.0, f64::max);
+        Self(places.clone().find_first(|_| true).map(|centre| (centre, radius(centre))))
     }
 
     /// Fails unless some part of a layer is near. An empty one is no mistake.

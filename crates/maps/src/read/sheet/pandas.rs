@@ -3,6 +3,8 @@
 use super::cells::Value;
 
 use super::rows::Sheet;
+use crate::parallel::retain;
+use rayon::prelude::*;
 
 /// How it writes a blank, if it is not left so. `NA` and `None` may be names, or mean nought.
 const BLANKS: [&str; 4] = ["NaN", "nan", "<NA>", "NaT"];
@@ -20,7 +22,7 @@ pub fn undo(sheet: &mut Sheet) {
     for heading in sheet.headings.iter_mut().filter(|heading| heading.starts_with("unnamed: ")) {
         heading.clear();
     }
-    let cells = sheet.rows.iter_mut().flat_map(|row| &mut row.cells);
+    let cells = sheet.rows.par_iter_mut().flat_map_iter(|row| &mut row.cells);
     cells.filter(|cell| BLANKS.contains(&cell.text.trim())).for_each(|cell| *cell = Value::default());
 
     // Each pass puts the rows' numbers in front. Under a title, that of the headings is among them.
@@ -37,5 +39,5 @@ pub fn undo(sheet: &mut Sheet) {
             .filter_map(|row| row.cells.get_mut(column))
             .for_each(|cell| *cell = Value::default());
     }
-    sheet.rows.retain(|row| row.filled() > 0);
+    retain(&mut sheet.rows, |row| row.filled() > 0);
 }

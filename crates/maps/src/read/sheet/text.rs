@@ -26,7 +26,12 @@ pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), Impo
             "this is an .xls, or has a password; save it as a plain .xlsx",
         ));
     }
-    let count = |marks: &[u8]| bytes.iter().filter(|byte| marks.contains(byte)).count();
+    let count = |marks: &[u8]| {
+        bytes
+            .par_chunks(1 << 20)
+            .map(|some| some.iter().filter(|byte| marks.contains(byte)).count())
+            .sum::<usize>()
+    };
     budget.spend(12 * bytes.len() + 80 * count(b",;\t") + 500 * count(b"\n").max(count(b"\r")))?;
     let encoding = encoding(bytes);
     let (text, is_damaged) = encoding.decode_with_bom_removal(bytes);

@@ -212,7 +212,7 @@ impl<'a> Table<'a> {
     }
 
     /// In the columns that are read. As a name, an id or a class, any text would pass.
-    pub fn require_values(&self, is_read: impl Fn(usize) -> bool) -> Result<(), ImportError> {
+    pub fn require_values(&self, is_read: impl Fn(usize) -> bool + Sync) -> Result<(), ImportError> {
         let fault = WORK_IT_OUT;
         let check = |row: &Row| {
             let mut cells = self.headings.iter().zip(&row.cells).enumerate();
@@ -221,6 +221,7 @@ impl<'a> Table<'a> {
         };
         match self.headings.iter().position(|heading| heading == NOT_WORKED_OUT) {
             Some(column) => Err(self.fault(self.heading_row.unwrap_or(1), &(column + 1).to_string(), fault)),
+            None if self.rows.par_iter().all(|row| check(row).is_ok()) => Ok(()),
             None => all_or_faults(self.rows.iter().map(check)).map(drop),
         }
     }

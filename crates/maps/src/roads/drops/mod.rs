@@ -8,7 +8,7 @@ use super::neighbours::Neighbours;
 use super::pieces::{Piece, SAME_METRES};
 use super::points::Point;
 use super::rules::Rules;
-use super::streets::{Foot, Streets};
+use super::streets::{Approach, Foot, Streets};
 use crate::earth;
 use crate::hashing::{HashMap, HashSet};
 use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
@@ -119,7 +119,7 @@ impl Drops<'_> {
 
     fn within(self, at: &Place, most: f64, is_wanted: Wanted) -> Result<Vec<Foot>, Crowded> {
         let mut feet = Vec::new();
-        for foot in self.nearest(at, Role::Road, most, self.rules.drops, is_wanted)? {
+        for foot in self.nearest(at, Role::Road, most, Some(self.rules.drops), is_wanted)? {
             feet.push(foot);
             feet.extend(self.ends_of_front(at, foot)?.into_iter().filter(|end| end.metres <= most));
         }
@@ -172,7 +172,7 @@ impl Drops<'_> {
         if !self.streets.has(Role::Existing) {
             return Ok(kept);
         }
-        for foot in self.nearest(at, Role::Existing, most, usize::MAX, is_wanted)? {
+        for foot in self.nearest(at, Role::Existing, most, Some(usize::MAX), is_wanted)? {
             let cost = self.ground.rate(foot.drop_from(at))?.map_or(0.0, |rate| rate.price * foot.metres);
             let (count, least) =
                 clusters.entry(self.streets.pieces[foot.spot.piece].cluster).or_insert((0, cost));
@@ -229,7 +229,7 @@ impl Drops<'_> {
         }
         let mut metres = FIRST_SEARCH_METRES;
         loop {
-            match self.nearest(at, role, metres.min(most), 1, is_wanted)?.first() {
+            match self.nearest(at, role, metres.min(most), None, is_wanted)?.first() {
                 None if metres < most
                     && !(metres >= WIDE_SEARCH_METRES && self.is_enclosed(at, metres)?) =>
                 {
@@ -240,28 +240,39 @@ impl Drops<'_> {
         }
     }
 
-    /// So `few` on each cluster, lest scraps of road crowd out the street. The nearest is first.
+    /// So `few` on each cluster, lest scraps of road crowd out the street. The nearest is first, and with `None` is the only one.
     fn nearest(
         self,
         at: &Place,
         role: Role,
         most: f64,
-        few: usize,
+        few: Option<usize>,
         is_wanted: Wanted,
     ) -> Result<Vec<Foot>, Crowded> {
         let (streets, way) = (self.streets, |piece: &Piece| &self.streets.ways[piece.way]);
         let is_open =
             |piece: &Piece| way(piece).role == role && way(piece).level.is_on_ground && is_wanted(piece);
-        let all = streets.feet_of(at, most, is_open)?;
-        let mut feet = Vec::from_iter(all.iter().rev().copied());
+        let all = streets.approaches(at, most, is_open)?;
+        let (mut straight, mut slanting) = (all.iter().copied().peekable(), Vec::<Foot>::new());
         let (mut chosen, mut counts) = (Vec::<Foot>::new(), HashMap::default());
         let (mut done, mut passed) = (HashSet::default(), HashSet::default());
-        while let Some(foot) = feet.pop() {
-            let (piece, end) = (&streets.pieces[foot.spot.piece], streets.end_at(foot.spot));
-            let (count, price) = (counts.entry(piece.cluster).or_insert(0), way(piece).price.to_bits());
-            if *count == few || done.contains(&piece.whole.0) || (foot.rounds_barrier && !chosen.is_empty()) {
+        let (is_alone, few) = (few.is_none(), few.unwrap_or(1));
+        loop {
+            // Of two that are as near, one that slants comes later.
+            let other = slanting.pop_if(|own| straight.peek().is_none_or(|next| own.metres < next.metres));
+            let approach =
+                other.map(|Foot { segment, share, metres, .. }| Approach { segment, share, metres });
+            let Some(approach) = approach.or_else(|| straight.next()) else { break };
+            let piece = streets.piece_of(approach.segment);
+            let count = counts.entry(piece.cluster).or_insert(0);
+            if *count == few
+                || done.contains(&piece.whole.0)
+                || (other.is_some_and(|own| own.rounds_barrier) && !chosen.is_empty())
+            {
                 continue;
             }
+            let foot = other.unwrap_or_else(|| streets.land(approach));
+            let (end, price) = (streets.end_at(foot.spot), streets.way_of(foot.spot.piece).price.to_bits());
             // A road that only leads on from a nearer one, at the same price, is not another road.
             let is_sequel = role == Role::Road
                 && end.is_some_and(|end| {
@@ -276,8 +287,8 @@ impl Drops<'_> {
                     if (!rounds_barrier || (self.may_round && chosen.is_empty()))
                         && let Some(other) = self.aslant(at, foot, most)?.filter(|other| other.metres <= most)
                     {
-                        feet.insert(
-                            feet.partition_point(|own| own.metres > other.metres),
+                        slanting.insert(
+                            slanting.partition_point(|own| own.metres > other.metres),
                             Foot { rounds_barrier, ..other },
                         );
                     }
@@ -285,16 +296,21 @@ impl Drops<'_> {
                 }
                 *count += 1;
                 chosen.push(foot);
+                if is_alone {
+                    break;
+                }
             }
             done.insert(piece.whole.0);
             passed.extend(piece.whole.1.map(|end| (end, price)));
         }
         // A road that bends round the site gets the drops that are left over, and so crowds out no other.
-        for (rank, &foot) in all.iter().enumerate().filter(|_| streets.tracing == Tracing::ByShape && few > 1)
+        for (rank, &approach) in
+            all.iter().enumerate().filter(|_| streets.tracing == Tracing::ByShape && few > 1)
         {
-            let piece = &streets.pieces[foot.spot.piece];
-            if let Some(count) = counts.get_mut(&piece.cluster).filter(|count| **count < few)
-                && (role == Role::Road || way(piece).price > 0.0)
+            let cluster = streets.piece_of(approach.segment).cluster;
+            if let Some(count) = counts.get_mut(&cluster).filter(|count| **count < few)
+                && let foot = streets.land(approach)
+                && (role == Role::Road || streets.way_of(foot.spot.piece).price > 0.0)
                 && self.comes_back(foot, &all[..rank], &chosen)
                 && self.allows(at, foot)?
             {
@@ -306,13 +322,12 @@ impl Drops<'_> {
     }
 
     /// Whether a line is nearer at a foot than just before and after it, and on another side of the site than its drops.
-    fn comes_back(self, foot: Foot, nearer: &[Foot], chosen: &[Foot]) -> bool {
+    fn comes_back(self, foot: Foot, nearer: &[Approach], chosen: &[Foot]) -> bool {
         let streets = self.streets;
         let price = |foot: &Foot| streets.way_of(foot.spot.piece).price;
-        let leads_here = |other: &Foot| {
-            streets.ends(other.segment).contains(&foot.spot.at)
-                && other.spot.at != foot.spot.at
-                && price(other) == price(&foot)
+        let leads_here = |&other: &Approach| {
+            let other = streets.ends(other.segment).contains(&foot.spot.at).then(|| streets.land(other));
+            other.is_some_and(|other| other.spot.at != foot.spot.at && price(&other) == price(&foot))
         };
         let is_beside = |other: &Foot| earth::is_within(other.spot.at, foot.spot.at, APART * foot.metres);
         !nearer.iter().rev().any(leads_here) && !chosen.iter().any(is_beside)
