@@ -6,7 +6,7 @@ With a limit on routes, a set of vertices no longer determines a plan, and every
 **Decision.** A second problem, in `crates/rules`, with solutions of edges and no reductions. The plain solver runs first, unless the rule surely binds. Its optimum is a checked bound, and the answer if it keeps the rule.
 Otherwise a cut LP with *route cuts* and annealing take turns on all threads, and a branch and cut on links closes the rest. The checker gives every bound, from the file's own arcs. A country is divided into [districts](districts.md).
 
-These are single runs on a crowded machine, with files from `import --max-route METRES --too-far serve`. The first build (0f3d04a4) had five threads. The targets are for 32 cores, where nothing has been timed.
+These are single runs on a crowded machine, with files from `import --max-route METRES --too-far serve`. The first build (0f3d04a4) had five threads. The targets are for 32 cores, [where they were timed once](runs/ten-million-on-one-machine.md#the-second-run).
 
 | Map, exchanges, limit | The first build | Now | Target |
 |---|---|---|---|
@@ -104,6 +104,16 @@ Weighted cuts are gone from the solver, since they alone needed factors. The che
 | 24 nested cuts with more overlap, or at most 20 paths | No gain for the time |
 | 400 steps a round | The same bound in round 12, for half as much time again. 100 steps and more rounds did as well as 200 |
 
+## The search, and exchanges that cost something
+
+| Change | Before | After |
+|---|---|---|
+| A split may be on a vertex, which counts for four of its links. Barring an arc had left the LP its reverse | Lauf at 4 km on one thread: nodes closed from depth 20, and 0.15% was left after 45 s | From depth 4, and 0.045%. Other seeds left 0.08 to 0.18%, since their root's plan was poor |
+| One cut has all the links that leave the roots, and a route cut takes an opening last | Lauf with 12 candidates at 2.5 km: 2.4% after 30 s, with the LP below the plain optimum | 0.07 to 0.56% after 25 to 35 s, in four runs with other trials switched on |
+
+**A wrong guess** was that the LP opened a fraction of each candidate, and needed a split on them. It opened none: flows find the cut round the roots last.
+Splits by the duals at stake did no better than those by cost. Four times the route cuts gained Andorra a few rounds, and no time.
+
 ## How it was tested
 
 4,000 tiny maps agreed with brute force in the first build, and each had its certificate checked. `scripts/fuzz-routes.py` holds maps of about 80 vertices against a flow model in HiGHS, every other one in districts. 72 have agreed.
@@ -112,7 +122,7 @@ A test lightens random cuts for as long as the checker passes them, and climbs o
 ## What is left
 
 - A region's root runs on one machine. A fleet shares only a country's districts, and the search.
-- A region's gap lies in many places, so branching will not close it. Those should be closed apart. Lauf at 4 km shows the same.
+- A region's gap lies in many places, so branching will not close it. Those should be closed apart. Lauf at 4 km shows the same: its LP is at halves, 0.05% below the best plan.
 - With a reach the flows take ten times as long, since each site has some twenty ways in.
 - The relaxation still serves sites with a revenue that are too far, so its bound is low on such maps.
 - A large map's first good plan waits for five rounds of the LP. Until then it has the shortest routes, which cost 30 to 65% more.

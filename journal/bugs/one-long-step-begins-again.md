@@ -10,6 +10,7 @@ Class 2. Open. It is what is left of [deaths that kept a map from ending](deaths
 - A pass of an endgame pauses between any two rounds of a leaf's LP, within a split too, and before its search for trees. A draft holds its finished places, the leaves of the others with the sides that they are trying, and the rivals that wait to be searched (`endgame/pass.rs`).
 - A presolve that takes a root over makes a draft after its first turn. Without that, a short step was lost in every life with the long one that followed it.
 - A checkpoint holds all the outputs that a peer keeps, which is 31 MiB, where it held 8. A fleet stores the rest [as blocks](../block-store.md).
+- A country with a longest route began its LP anew, since no draft could hold that. It now keeps [a bound for each cell](../districts.md#cells), and a draft takes the outputs in before they outgrow a checkpoint.
 
 **What is left.** One round of the root or of a split's two sides, one search for trees, and in a job that is stopped, or in `solve`, the outputs beyond 31 MiB since the last draft.
 
@@ -28,6 +29,6 @@ A life that short saves only its first turn, since the next draft waits for abou
 **Not tried.** To save a search for trees.
 
 **Test.** steiner: `a_pass_of_an_endgame_pauses_when_a_save_is_due`, `an_endgame_pauses_between_the_rounds_of_a_split`, `an_endgame_that_dies_at_every_pause_closes_as_many_roots_with_little_more_work`, `a_root_that_is_taken_over_is_saved_after_its_first_turn`.
-cli: `a_new_draft_or_plan_is_saved_before_any_other_save_is_due`. protocol: `a_checkpoint_holds_all_the_outputs_that_are_kept_and_fits_a_message`. The expected failure is `a_stopped_job_takes_along_all_outputs_since_a_draft`.
+rules: `a_pass_that_is_stopped_goes_on_with_the_districts_that_are_left`. cli: `a_new_draft_or_plan_is_saved_before_any_other_save_is_due`. protocol: `a_checkpoint_holds_all_the_outputs_that_are_kept_and_fits_a_message`. The expected failure is `a_stopped_job_takes_along_all_outputs_since_a_draft`.
 
 **Cost.** A draft within one of Aachen's passes is up to 2 MB larger, each takeover makes one more, and a checkpoint may be 23 MiB larger. At a pause a pass's threads wait for the longest round. That was not timed.
