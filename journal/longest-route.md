@@ -16,7 +16,7 @@ These are single runs on a crowded machine, with files from `import --max-route 
 | PEI, 19, 20 km | 0.22% in 130 s | One thread: a plan within 1% of the last in 17 s, and 0.1% in 49 s, in 0.3 GB | 15 s, and 0.1% in 120 |
 | Leipzig, 26, 10 km | 1.5% in 120 s | Four threads on shared cores: 0.08% after 150 s and 294 processor seconds, and 0.06% after 194 s, in 0.7 GB | The same |
 | Utrecht, 47, 10 km | Not tried | Two threads: 0.007% in 26 s, in 1 GB. The rule hardly binds, so this is the plain bound | The same |
-| PEI and Utrecht at 200 km, which the plain optimum keeps | Not timed | One thread: 4.5 s against the plain 4.1, and 21.5 against 19.4. They were 5.4 and 22.6 while each plain tree was crossed with the first plan, and walked twice | At most 10% slower |
+| PEI and Utrecht at 200 km, which the plain optimum keeps | Not timed | PEI is now 2 to 5% slower, in three pairs of runs. Earlier, on one thread: 4.5 s against the plain 4.1, and 21.5 against 19.4. They were 5.4 and 22.6 while each plain tree was crossed with the first plan, and walked twice | At most 10% slower |
 
 ## What a prototype had shown
 
