@@ -1,5 +1,6 @@
 //! The checker's own reading of a job's file, which it takes to be valid.
 
+use super::bridges::{Edge, bridges};
 use crate::Cost;
 use crate::check::require::require;
 use std::collections::{HashMap, HashSet};
@@ -12,8 +13,6 @@ pub fn has_planted_optimum(synthetic: &str) -> bool {
     let mut words = synthetic.lines().next().unwrap_or_default().split_whitespace();
     words.find_map(|word| word.strip_prefix("improvements=")).is_none_or(|count| count == "0")
 }
-
-type Edge = (u32, u32, Cost);
 
 pub enum File {
     /// A tree that prunes has no known size.
@@ -123,7 +122,7 @@ impl Graph {
         if self.protected.is_empty() {
             require!(tree.len() + starts.len() == reached.len(), "its edges have a cycle");
         } else {
-            self.check_cuts(tree, &starts, &reached)?;
+            self.check_cuts(tree, &starts)?;
         }
         let forgone = self.prizes.iter().filter(|(site, _)| !reached.contains(site)).map(|&(_, prize)| prize);
         let total =
@@ -133,20 +132,22 @@ impl Graph {
     }
 
     /// A cut may part a protected site only if it is a drop, or parts the whole map too.
-    fn check_cuts(&self, plan: &[Edge], starts: &[u32], served: &HashSet<u32>) -> Result<(), String> {
-        let without = |edges: &[Edge], cut: Edge| {
-            let place = edges.iter().position(|&edge| undirected(edge) == cut);
-            self.reachable(starts, (0..).zip(edges).filter(|own| Some(own.0) != place).map(|own| own.1))
-        };
-        for cut @ (from, to, _) in plan.iter().copied().map(undirected) {
-            let count = |edges: &[Edge]| edges.iter().filter(|&&edge| undirected(edge) == cut).count();
-            require!(count(plan) <= count(&self.listed), "it has {from}-{to} more often than the file");
-            let lit = without(plan, cut);
-            let dark = self.protected.iter().find(|site| served.contains(site) && !lit.contains(site));
-            if let Some(site) = dark.filter(|_| !self.groups.contains(&from) && !self.groups.contains(&to)) {
-                let map = without(&self.listed, cut);
+    fn check_cuts(&self, plan: &[Edge], starts: &[u32]) -> Result<(), String> {
+        let mut unused = HashMap::<Edge, usize>::new();
+        self.listed.iter().for_each(|&edge| *unused.entry(edge).or_default() += 1);
+        for edge @ (from, to, _) in plan.iter().copied().map(undirected) {
+            let count = unused.entry(edge).or_default();
+            require!(*count > 0, "it has {from}-{to} more often than the file");
+            *count -= 1;
+        }
+        let is_drop = |&(from, to, _): &Edge| self.groups.contains(&from) || self.groups.contains(&to);
+        let is_passable = |vertex| starts.contains(&vertex) || !self.groups.contains(&vertex);
+        let routes = self.listed.iter().filter(|edge| is_passable(edge.0) && is_passable(edge.1));
+        let only_ways = HashSet::<Edge>::from_iter(bridges(routes, starts, &[]).into_iter().map(|own| own.0));
+        for (cut @ (from, to, _), site) in bridges(plan, starts, &self.protected) {
+            if let Some(site) = site.filter(|_| !is_drop(&cut)) {
                 require!(
-                    !map.contains(&from) || !map.contains(&to),
+                    only_ways.contains(&undirected(cut)),
                     "a cut of {from}-{to} parts the protected {site}"
                 );
             }

@@ -1,5 +1,6 @@
 //! A history, sorted into the forms that the checks ask about.
 
+mod bridges;
 mod file;
 mod survival;
 mod timeline;
