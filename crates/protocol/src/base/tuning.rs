@@ -256,7 +256,9 @@ pub const SMALL_GIFT: usize = 4;
 /// Victims that a thief tries before it settles for its lifelines.
 pub const RANDOM_TRIES: u32 = 2;
 /// An early steal abroad asks for a node this many times as old as recent tasks were long: much more than is at home.
-pub const ABROAD_AGE_FACTOR: u32 = 5;
+pub const ABROAD_AGE_FACTOR: u32 = 8;
+/// An idle peer waits for its own site for one part in so many of that length, before it asks abroad for anything.
+pub const WAITS_PER_TASK: u32 = 10;
 /// A peer whose threads can still supply each other asks at home for this many times.
 pub const HOME_AGE_FACTOR: u32 = 2;
 /// About this many of a site's peers steal early from abroad. With fewer, sites drift apart and the tail is longer.

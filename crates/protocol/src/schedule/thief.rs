@@ -12,7 +12,7 @@ use crate::base::message::{Body, Gift, Motive, Steal};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{
     ABROAD_AGE_FACTOR, CLAIMS_PER_DRAW, EARLY_THIEVES, HOME_AGE_FACTOR, IDLE_THIEVES_ABROAD,
-    MOST_EARLY_GIFTS, RANDOM_TRIES,
+    MOST_EARLY_GIFTS, RANDOM_TRIES, WAITS_PER_TASK,
 };
 use crate::overlay::Overlay;
 use crate::truth::{Job, Jobs};
@@ -154,7 +154,10 @@ impl Thief {
         if out.is_due(idle.next_try) {
             idle.try_at_home(overlay, out);
         }
-        if !idle.lifelines.is_empty() || overlay.usable(out.me().site).len() <= 1 {
+        // A victim shares only between two nodes, and in a rich site that is worth waiting for.
+        let patience = (self.task_time / WAITS_PER_TASK).min(out.timing.beat);
+        let has_asked_at_home = !idle.lifelines.is_empty() || overlay.usable(out.me().site).len() <= 1;
+        if has_asked_at_home && out.is_due(idle.since + patience) {
             idle.try_abroad(jobs, overlay, out);
         }
     }

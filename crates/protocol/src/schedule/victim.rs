@@ -44,16 +44,20 @@ fn suits(steal: &Steal, job: JobId, pool: &Pool, jobs: &Jobs, out: &Outbox) -> b
         })
 }
 
-fn is_hopeless(steal: &Steal, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
+fn is_hopeless(thief: PeerId, steal: &Steal, pool: &Pool, jobs: &Jobs, out: &Outbox) -> bool {
+    let suits = |job| suits(steal, job, pool, jobs, out);
+    // What is queued is mostly what lifelines gave at once. It is no larger than what a choosy thief has at home.
+    let is_choosy = out.is_abroad(thief) && steal.min_age > out.timing.least_age_abroad();
     steal.motive != Motive::Lifeline
-        && !pool.might_share(|job| suits(steal, job, pool, jobs, out), steal.min_age, out)
+        && !pool.might_share(suits, steal.min_age, out)
+        && (is_choosy || !pool.queue.jobs().any(suits))
 }
 
 impl Victim {
     pub fn on_steal(&mut self, thief: PeerId, mut steal: Steal, pool: &Pool, jobs: &Jobs, out: &mut Outbox) {
         steal.min_age = steal.min_age.min(CLOCK_OFFSET);
         steal.ready.sort_unstable();
-        if is_hopeless(&steal, pool, jobs, out) {
+        if is_hopeless(thief, &steal, pool, jobs, out) {
             return out.send(thief, Body::NothingToGive);
         }
         self.waiting.retain(|waiting| waiting.thief != thief || waiting.steal.motive != steal.motive);
@@ -129,7 +133,7 @@ impl Victim {
         // Near a job's end most tasks are over before they can be shared, and their thieves should not wait on.
         for Waiting { thief, .. } in self
             .waiting
-            .extract_if(.., |waiting| is_hopeless(&waiting.steal, pool, jobs, out))
+            .extract_if(.., |waiting| is_hopeless(waiting.thief, &waiting.steal, pool, jobs, out))
             .collect::<Vec<_>>()
         {
             out.send(thief, Body::NothingToGive);

@@ -121,11 +121,10 @@ impl Pool {
         self.last_task_time.take()
     }
 
-    /// Whether any of the jobs has work here that is, or will soon be, as old as a thief wants.
+    /// Whether a worker on any of the jobs has a task that is, or will soon be, as old as a thief wants.
     pub fn might_share(&self, wanted: impl Fn(JobId) -> bool, min_age: Duration, out: &Outbox) -> bool {
         let is_old = |slot: &Slot| out.since(slot.since) + out.timing.steal() >= min_age;
         self.workers.any(|slot| slot.searching().is_some() && is_old(slot) && wanted(slot.job))
-            || self.queue.jobs().any(&wanted)
     }
 
     /// Shares that were asked for a moment ago, and so should come soon.
