@@ -47,8 +47,19 @@ Only first gateways probe the keepers, but every peer shows a margin.
 
 A peer that has long heard no quorum, or cannot store, calls itself unfit, which version 9 already carries. Its first gateway then probes it, to learn which.
 
+## Late news
+
+An age is as of the moment that it was sent, and the receiver cannot know how long ago that was. So [the dead lived on](bugs/a-moved-peer-took-its-ghost-for-a-twin.md) wherever a hop took more than the tenth of a second that it adds.
+
+| Option | |
+|---|---|
+| Add more at each hop | No sum is enough for a starved peer, and three hops must stay well within 7 s |
+| Add the link's round trip | It misses the time in a queue, and on a connection that was cut and is mended |
+| **Pass on the member's own clock, as heartbeat counters do (van Renesse and others 1998)** | News that comes round again changes nothing. One late message still makes a member look younger, once |
+
 ## Wrong guesses
 
+- **That starved peers lose their quorum only by being slow.** The first run beside busy loops had no quorum after 45 s of calm, with hardly a late packet. Five disks had been marked as copies.
 - **That a full disk was already handled.** The spares that a gateway asked were the first five of each site, who were the keepers themselves. An unwell one now makes room.
 - **That an answer to a probe should refresh the roster.** A member's entry is taken only if it is newer than what is held, so its own news would never get in again.
 - **That a restarted peer spoke the newest version.** For one beat it counted its own remembered entry as a live peer of the previous one. That did no harm until lower bounds

@@ -640,6 +640,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A machine with a presolve on all its threads looked idle](a-machine-with-a-presolve-looked-idle.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [A dead machine left the list when a live one moved to its address](a-moved-machine-hid-a-dead-one.md) | Fixed |
+| [A peer that had moved took its own last boot for a twin, and the fleet needed an operator](a-moved-peer-took-its-ghost-for-a-twin.md) | Fixed |
 | [A job's name broke the plot of variants](a-name-broke-a-plot.md) | Fixed |
 | [A name that looks like an id is not found](a-name-that-looks-like-an-id-is-not-found.md) | Fixed |
 | [A `recover` that was not needed passed a half-filled disk for a full one](a-needless-recovery-ended-a-refill.md) | Fixed |

@@ -82,3 +82,4 @@ Nine of the ten are sheets from unknown registers, which are taken row for row. 
 
 To tell starvation from the change to the transport (8511ab67), `chaos` was played from the same seed six more times, each on five cores of an otherwise idle machine: three times with 0f3d04a4, and three with 7baeb932. All six held.
 That fits [the known limit of starved peers](../bugs/starved-peers-refuse-for-too-long.md), but does not show it: the two builds were not set side by side under load.
+Beside busy loops the same seed later showed [a bug of the failure detector](../bugs/a-moved-peer-took-its-ghost-for-a-twin.md).

@@ -225,6 +225,8 @@ pub struct MemberView {
     pub is_behind: bool,
     /// At most. A member of another site is heard of only now and then.
     pub silent_for: Duration,
+    /// This very boot has lately answered a probe of the peer that is asked. All else here may be hearsay.
+    pub has_answered: bool,
     pub threads: u16,
     pub busy: u16,
     pub memory: crate::Mib,

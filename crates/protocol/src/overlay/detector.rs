@@ -115,6 +115,13 @@ impl<'a> Detector<'a> {
         moved.map(|one| one.peer).chain([old.peer])
     }
 
+    /// Those that seem to run on a snapshot of this peer's disk. Its own last boot may seem so, if it has moved.
+    pub(super) fn twins(&self) -> Vec<PeerId> {
+        let me = self.out.process();
+        let twins = self.roster.all().filter(|one| one.identity() == me.identity && one.peer != me.peer);
+        twins.filter(|one| self.is_alive(one)).map(|one| one.peer).collect()
+    }
+
     /// In whatever boot, and at whatever address.
     pub fn has_live_disk_of(&self, old: &Process) -> bool {
         self.roster.all().any(|one| one.identity() == old.identity && self.is_alive(one))
@@ -122,7 +129,12 @@ impl<'a> Detector<'a> {
 
     pub fn members(&self) -> Vec<MemberView> {
         let all = (0..self.out.config().sites).flat_map(|site| in_order_of_roles(self.roster.site(site)));
-        all.map(|member| member.view(self.health(member), self.roster.booted, self.out)).collect()
+        let view = |member: &Member| {
+            let answer = self.probes.answer_since(member.peer, self.out.now() - self.out.timing.fresh());
+            let has_answered = answer.is_some_and(|answer| answer.process == member.process());
+            member.view(self.health(member), has_answered, self.roster.booted, self.out)
+        };
+        all.map(view).collect()
     }
 }
 

@@ -368,6 +368,7 @@ impl Overlay {
         // Or one that is heard of and hears nobody would keep getting its role back.
         let (detector, mut overdue) = (self.detector(out), self.probes.overdue(out));
         overdue.retain(|&peer| self.roster.get(peer).is_some_and(|member| detector.is_alive(member)));
+        overdue.extend(detector.twins());
         self.probes.ask(overdue, out);
         if self.place == 0 {
             let detector = self.detector(out);

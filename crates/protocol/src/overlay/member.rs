@@ -20,6 +20,8 @@ pub struct Member {
     pub incarnation: Incarnation,
     rank: u64,
     heard: Time,
+    /// By its own clock, which tells later news from the same news told again.
+    stamp: u32,
     profile: Profile,
     /// A leaf's relay last called it alive.
     is_vouched_for: bool,
@@ -67,6 +69,7 @@ impl Member {
             incarnation,
             rank: peer.rank(),
             heard,
+            stamp: 0,
             profile,
             is_vouched_for: false,
             reported_dead: Time::ZERO,
@@ -92,13 +95,15 @@ impl Member {
             memory: out.config().memory,
             api_port: out.config().api_port,
         };
-        Self::new(out.process(), profile, out.now())
+        let stamp = out.since(CLOCK_OFFSET).as_nanos() / out.timing.age_step().as_nanos().max(1);
+        Self { stamp: stamp as u32, ..Self::new(out.process(), profile, out.now()) }
     }
 
     pub(super) fn told(entry: RosterEntry, sender: Sender, out: &Outbox) -> Self {
-        let RosterEntry { peer, identity, incarnation, profile, .. } = entry;
+        let RosterEntry { peer, identity, incarnation, stamp, profile, .. } = entry;
         let heard = out.now() - (out.timing.age_step() * (u32::from(entry.age) + 1)).min(CLOCK_OFFSET);
         Self {
+            stamp,
             is_vouched_for: entry.is_alive && sender == Sender::Relay,
             reported_dead: if entry.is_alive { Time::ZERO } else { heard + out.timing.beat },
             reported_ailment: entry.ailment.filter(|_| sender.speaks_for(entry.peer)),
@@ -153,16 +158,22 @@ impl Member {
     }
 
     fn hear(&mut self, told: &Self, out: &Outbox) -> bool {
-        if self.heard > told.heard {
+        let (is_same_boot, later_by) =
+            (self.incarnation == told.incarnation, told.stamp.wrapping_sub(self.stamp) as i32);
+        if self.heard > told.heard || is_same_boot && later_by < 0 {
             return false;
         }
+        // An age leaves out the time that its messages were on their way. So the same news is younger whenever it
+        // comes round again, and among peers that answer late the dead would live on.
+        let told =
+            &Self { heard: if is_same_boot && later_by == 0 { self.heard } else { told.heard }, ..*told };
         let is_back = !self.is_vouched_for && self.is_lost(out) && !told.is_lost(out);
-        let has_arrived = is_back || self.incarnation != told.incarnation;
+        let has_arrived = is_back || !is_same_boot;
         if self.is_unfit() != told.is_unfit() || has_arrived {
             self.repeats_left = ROSTER_NEWS_REPEATS;
         }
         (self.identity, self.incarnation) = (told.identity, told.incarnation);
-        (self.heard, self.profile) = (told.heard, told.profile);
+        (self.heard, self.stamp, self.profile) = (told.heard, told.stamp, told.profile);
         has_arrived
     }
 
@@ -222,7 +233,7 @@ impl Member {
         out.since(self.heard)
     }
 
-    pub(super) fn view(&self, health: Health, booted: Time, out: &Outbox) -> MemberView {
+    pub(super) fn view(&self, health: Health, has_answered: bool, booted: Time, out: &Outbox) -> MemberView {
         let Self { peer, identity, incarnation, .. } = *self;
         let Profile { threads, busy, is_behind, memory, api_port, .. } = self.profile;
         MemberView {
@@ -230,6 +241,7 @@ impl Member {
             identity,
             incarnation,
             silent_for: self.age(out),
+            has_answered,
             health,
             alive: health != Health::Dead,
             is_behind,
@@ -242,8 +254,8 @@ impl Member {
     }
 
     pub(super) fn entry(&self, Word { is_alive, ailment }: Word, out: &Outbox) -> RosterEntry {
-        let Self { peer, identity, incarnation, profile, .. } = *self;
+        let Self { peer, identity, incarnation, stamp, profile, .. } = *self;
         let age = self.age(out).div_duration_f32(out.timing.age_step()) as u16;
-        RosterEntry { peer, identity, incarnation, age, is_alive, profile, ailment }
+        RosterEntry { peer, identity, incarnation, age, stamp, is_alive, profile, ailment }
     }
 }

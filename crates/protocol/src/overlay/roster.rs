@@ -151,6 +151,7 @@ mod tests {
             identity: Identity(1),
             incarnation: 1,
             age,
+            stamp: out.now().as_secs() as u32,
             is_alive: age < 70,
             profile: Default::default(),
             ailment: Default::default(),

@@ -16,6 +16,7 @@ mod flaws;
 mod fleet_shares;
 mod forgetting;
 mod founding;
+mod ghosts;
 mod handovers;
 mod health;
 mod heirs;

@@ -56,6 +56,8 @@ pub struct RosterEntry {
     pub incarnation: Incarnation,
     /// In steps of `age_step`.
     pub age: u16,
+    /// What the member's own clock showed at that moment, in the same steps.
+    pub stamp: u32,
     /// By the sender's own lights. One that was a leaf a moment ago has old ages, but knows better.
     pub is_alive: bool,
     pub profile: Profile,
