@@ -30,6 +30,9 @@ impl Share {
     }
 
     pub fn advance(&mut self, forecast: Forecast) {
+        if !forecast.spread.is_finite() {
+            return;
+        }
         let (done, said) = (self.done(), forecast.share_done(forecast.done));
         // Of the nodes so far, the part that is new.
         let new = forecast.done.saturating_sub(self.nodes) as f64 / forecast.done.max(1) as f64;

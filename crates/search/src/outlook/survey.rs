@@ -16,8 +16,8 @@ use std::time::Duration;
 const SHORTFALL: f64 = 1.2;
 /// The logarithm of the spread, with one probe. It falls with the root of their number.
 const ONE_PROBE: f64 = 4.0;
-/// With as good as this many probes, more would not narrow the range.
-const ENOUGH_PROBES: f64 = 400.0;
+/// With as good as this many probes, more would not steady it. Those of a tree of 36 billion nodes erred by a quarter.
+const ENOUGH_PROBES: f64 = 10_000.0;
 /// Of the sibling's nodes: 1, 4, 16 and so on.
 const CLASSES: usize = 32;
 
@@ -147,14 +147,18 @@ impl Survey {
         true
     }
 
-    /// For the ledgers that were last followed.
+    /// For the ledgers that were last followed. With no samples it says nothing, and so withdraws the last one.
     pub fn forecast(&self, ledgers: &[Ledger]) -> Option<Forecast> {
         let (&(then, before), &(now, done)) = self.pace.front().zip(self.pace.back())?;
         let Size { nodes, probes } = self.left(ledgers);
-        (probes >= 1.0).then(|| Forecast {
+        Some(Forecast {
             done,
             left: (nodes * SHORTFALL) as f32,
-            spread: (ONE_PROBE / probes.sqrt()).exp().max(LEAST_SPREAD) as f32,
+            spread: if probes >= 1.0 {
+                (ONE_PROBE / probes.sqrt()).exp().max(LEAST_SPREAD) as f32
+            } else {
+                f32::INFINITY
+            },
             nodes_per_second: (done.saturating_sub(before) as f64 / (now - then).as_secs_f64().max(1e-9))
                 as f32,
         })

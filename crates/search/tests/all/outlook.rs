@@ -177,6 +177,26 @@ fn a_survey_tells_the_share_done_within_a_factor_of_two() {
 }
 
 #[test]
+fn a_forecast_is_withdrawn_as_soon_as_its_samples_are_out_of_date() {
+    let (solved, mut begun) = solved_and_fresh(0, 0);
+    let (mut outlook, mut clock) = (Outlook::new(1), (0..).map(Duration::from_secs));
+    let mut turn = |ledger: &Ledger, survey| {
+        let earned = Allowance { survey: Duration::from_secs(survey), deepening: Duration::ZERO };
+        outlook.begin(vec![ledger.clone()], earned, Duration::ZERO, clock.next().unwrap());
+        let end = clock.find(|&now| !outlook.step(now, &|| false)).unwrap();
+        outlook.end(end).forecast.map(|own| (own.done, own.seconds_left(own.done).is_some()))
+    };
+    turn(&begun, 1);
+    search(&mut begun, 100);
+    let done = begun.trie().nodes();
+    assert_eq!(turn(&begun, 20_000), Some((done, true)));
+    let mut loose = ledger(0, 50_000);
+    loose.offer(solved.best());
+    loose.restore(&begun.to_store(), solved.best().cost).unwrap();
+    assert_eq!(turn(&loose, 20_000), Some((done, false)), "its cutoff is lower, and it has no time for more");
+}
+
+#[test]
 fn a_gap_prunes_more_and_what_it_finished_never_passes_for_exact() {
     let (solved, mut exact) = solved_and_fresh(1, 0);
     let mut loose = ledger(1, 50_000);
