@@ -256,6 +256,7 @@ pub const SMALL_GIFT: usize = 4;
 /// Victims that a thief tries before it settles for its lifelines.
 pub const RANDOM_TRIES: u32 = 2;
 /// An early steal abroad asks for a node this many times as old as recent tasks were long: much more than is at home.
+/// A site of fewer peers asks for as many times as it has peers, since luck soon leaves it dry.
 pub const ABROAD_AGE_FACTOR: u32 = 8;
 /// An idle peer waits for its own site for one part in so many of that length, before it asks abroad for anything.
 pub const WAITS_PER_TASK: u32 = 10;

@@ -105,7 +105,9 @@ impl Thief {
         }
         self.next_early_steal = out.now() + out.timing.early_steal_gap();
         if is_among(EARLY_THIEVES, overlay, out) {
-            ask_abroad(ready_jobs(jobs), self.task_time * ABROAD_AGE_FACTOR, jobs, overlay, out);
+            let factor =
+                (overlay.usable(out.me().site).len() as u32).clamp(HOME_AGE_FACTOR, ABROAD_AGE_FACTOR);
+            ask_abroad(ready_jobs(jobs), self.task_time * factor, jobs, overlay, out);
         }
         if let Some(victim) = anyone_at_home(overlay, out).filter(|_| threads > 1) {
             ask(victim, ready_jobs(jobs), self.task_time * HOME_AGE_FACTOR, Motive::Idle, out);
