@@ -1,25 +1,14 @@
 //! Reliability branching (Achterberg, Koch and Martin 2005): the columns that promise most are tried both ways.
 
 use crate::Stop;
-use crate::lp::{Exact, Lp, Program};
-use crate::tuning::{FRACTIONAL, Trials, WHOLE};
+use crate::lp::{Exact, Program};
+use crate::tuning::{Trials, WHOLE};
 use rustc_hash::FxHashMap;
 use search::Decision;
 
 /// What earlier trials have gained, for each unit that their column was moved.
 #[derive(Default)]
 pub struct History(FxHashMap<usize, [f64; 2]>);
-
-/// With no trials. Once the core is decided the trees are nearly whole, so its columns come first.
-pub fn most_doubtful(program: &Program, lp: &Lp) -> Option<Decision> {
-    let urgency = |&(column, value): &(usize, f64)| {
-        let weight = if program.is_of_core[column] { 1.0 } else { 0.01 };
-        (value.min(1.0 - value).powi(2) * (program.costs[column] + 1.0) * weight).to_bits()
-    };
-    lp.fractional(FRACTIONAL)
-        .max_by_key(urgency)
-        .map(|(column, value)| Decision::new(column as u32, value > 0.5))
-}
 
 impl History {
     /// The child with the lower bound. `None` if all values are whole.

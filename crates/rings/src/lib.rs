@@ -16,6 +16,7 @@ mod lp;
 mod node;
 mod plan;
 mod presolve;
+mod pseudocosts;
 mod root;
 mod trees;
 mod tuning;

@@ -1,10 +1,11 @@
 //! Bounds one node of a branch and cut, for the shared search and for a window's.
 
 use crate::Stop;
-use crate::branching::{self, History};
+use crate::branching::History;
 use crate::heuristic;
 use crate::layout::Layout;
 use crate::lp::{Exact, Lp, Program, Saved};
+use crate::pseudocosts::Pseudocosts;
 use crate::tuning::{
     FRACTIONAL, NEARLY_WHOLE, NODE_ROUNDS, NODE_STALL, NODE_STEPS, ROUNDING_LEVELS, Trials, WHOLE,
 };
@@ -36,13 +37,15 @@ pub struct Bounder {
     pub exact: Exact,
     /// Whether nodes begin with first-order steps.
     is_rough: bool,
+    pseudocosts: Pseudocosts,
     history: History,
     trials: Trials,
 }
 
 impl Bounder {
     pub fn new(program: &Program, from: &Saved, is_rough: bool, trials: Trials) -> Self {
-        let mut bounder = Self { exact: Exact::new(program), is_rough, history: History::default(), trials };
+        let (pseudocosts, history) = Default::default();
+        let mut bounder = Self { exact: Exact::new(program), is_rough, pseudocosts, history, trials };
         bounder.restore(from);
         bounder
     }
@@ -66,13 +69,25 @@ impl Bounder {
         judge: &mut dyn Judge,
         stop: Stop,
     ) -> Verdict {
-        let Self { exact, history, is_rough, trials } = self;
+        let Self { exact, pseudocosts, history, is_rough, trials } = self;
         let seed = code.iter().fold(0, |seed, own| search::mix(seed ^ u64::from(own.variable())));
+        let parent = exact.lp.as_parent_of(code);
         exact.lp.enter(program, code);
         if *is_rough {
-            match step(program, &mut exact.lp, seed, judge, stop) {
-                Some(verdict) => return verdict,
-                None => exact.reload(None),
+            let lp = &mut exact.lp;
+            let is_closed = step(program, lp, seed, judge, stop);
+            if !is_closed && stop() {
+                return Verdict::Stopped;
+            }
+            if let Some((&last, (value, level))) = code.last().zip(parent) {
+                pseudocosts.learn(last, value, lp.level() - level);
+            }
+            // If the values are nearly whole the simplex method ends soon, and steps would not.
+            let is_nearly_whole = lp.fractional(FRACTIONAL).count() < NEARLY_WHOLE;
+            match pseudocosts.choose(program, lp) {
+                _ if is_closed => return Verdict::Closed,
+                Some(decision) if !is_nearly_whole => return Verdict::Split(decision),
+                _ => exact.reload(None),
             }
         }
         if cut(program, exact, seed, judge, stop) {
@@ -102,12 +117,12 @@ impl Bounder {
     }
 }
 
-/// `None` if the values are nearly whole. The simplex method then ends soon, and steps would not.
-fn step(program: &Program, lp: &mut Lp, seed: u64, judge: &mut dyn Judge, stop: Stop) -> Option<Verdict> {
+/// Takes rounds of first-order steps, for as long as they may close the node. Returns whether they have.
+fn step(program: &Program, lp: &mut Lp, seed: u64, judge: &mut dyn Judge, stop: Stop) -> bool {
     let [least, most] = NODE_ROUNDS;
     for round in 0.. {
         if is_closed(program, lp, judge) {
-            return Some(Verdict::Closed);
+            return true;
         } else if stop() {
             break;
         }
@@ -116,14 +131,13 @@ fn step(program: &Program, lp: &mut Lp, seed: u64, judge: &mut dyn Judge, stop: 
             if lp.cost < program.target(judge.cutoff()) {
                 round_off(program, lp, judge, stop);
             }
-            let is_nearly_whole = lp.fractional(FRACTIONAL).count() < NEARLY_WHOLE;
-            return branching::most_doubtful(program, lp).filter(|_| !is_nearly_whole).map(Verdict::Split);
+            break;
         } else if round > 0 {
             lp.renew_rows(program, round % 2 == 0, seed ^ round, stop);
         }
         lp.step(program, NODE_STEPS.0, NODE_STEPS.1, stop);
     }
-    Some(Verdict::Stopped)
+    false
 }
 
 /// Solves and adds rows, for as long as that pays. Returns whether the node is closed.

@@ -19,6 +19,8 @@ pub struct Lp {
     pub work: u64,
     /// The simplex method gives up at that.
     pub most_work: u64,
+    /// Of the node that it was last moved to.
+    depth: usize,
 }
 
 /// What an LP says of each edge.
@@ -48,6 +50,7 @@ impl Lp {
             cost: 0.0,
             work: 0,
             most_work: u64::MAX,
+            depth: 0,
         };
         lp.evaluate(program);
         lp
@@ -55,7 +58,7 @@ impl Lp {
 
     /// Moves to the node with this code. Rows, duals and values are hints, and stay.
     pub fn enter(&mut self, program: &Program, code: &[Decision]) {
-        self.limits = program.limits();
+        (self.limits, self.depth) = (program.limits(), code.len());
         for decision in code {
             let Some([least, most]) = self.limits.get_mut(decision.variable() as usize) else { continue };
             if decision.included() { *least = 1 } else { *most = 0 }
@@ -64,6 +67,17 @@ impl Lp {
             |(value, &[least, most]): (&mut f64, &[u8; 2])| *value = value.min(most.into()).max(least.into());
         self.values.iter_mut().zip(&self.limits).for_each(within);
         self.evaluate(program);
+    }
+
+    /// A guess at its optimum, which steps leave between the two.
+    pub fn level(&self) -> f64 {
+        self.cost.midpoint(self.bound)
+    }
+
+    /// The value of the column that was split, and the level. `None` if the node is jumped to from afar.
+    pub fn as_parent_of(&self, code: &[Decision]) -> Option<(f64, f64)> {
+        let split = code.last().filter(|_| code.len() == self.depth + 1)?;
+        Some((*self.values.get(split.variable() as usize)?, self.level()))
     }
 
     /// The columns whose values are further than this from being whole, each with its value.
