@@ -4,16 +4,16 @@ use serde::{Deserialize, Serialize};
 
 /// The range is this wide each way however many probes there are, since the pace and the tree both change.
 pub(super) const LEAST_SPREAD: f64 = 2.0;
-/// A wider range is not shown. Its forecast still replaces the last, which the new probes have put in doubt.
-const MOST_SPREAD: f32 = 5.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forecast {
     /// The nodes that had been searched when it was made. A later one has more.
     pub done: u64,
     pub(super) left: f32,
-    /// The truth is probably within this factor of `left`, either way.
+    /// How unsure that is, as a factor.
     pub(super) spread: f32,
+    /// The truth is probably between these multiples of `left`. One with no range still replaces the last.
+    pub(super) range: Option<[f32; 2]>,
     pub(super) nodes_per_second: f32,
 }
 
@@ -28,10 +28,9 @@ impl Forecast {
     /// The least and the most that is probable, at the pace of late. A search that has outrun the range has none.
     pub fn seconds_left(&self, nodes: u64) -> Option<[f64; 2]> {
         let seconds = self.left_after(nodes) / f64::from(self.nodes_per_second);
-        let range = [seconds / f64::from(self.spread), seconds * f64::from(self.spread)];
-        let is_outrun = nodes.saturating_sub(self.done) as f32 > self.left * self.spread;
-        let is_telling = self.spread <= MOST_SPREAD && !is_outrun;
-        (is_telling && 0.0 <= range[0] && range[0] <= range[1] && range[1].is_finite()).then_some(range)
+        let range = self.range?.map(|multiple| seconds * f64::from(multiple));
+        let is_outrun = nodes.saturating_sub(self.done) as f32 > self.left * self.range?[1];
+        (!is_outrun && 0.0 <= range[0] && range[0] <= range[1] && range[1].is_finite()).then_some(range)
     }
 
     /// A search that outlasts an old forecast is not therefore over.
@@ -47,12 +46,13 @@ mod tests {
 
     #[test]
     fn it_counts_down_but_never_to_nothing_and_nonsense_shows_as_no_forecast() {
-        let forecast = Forecast { done: 100, left: 300.0, spread: 2.0, nodes_per_second: 10.0 };
+        let forecast =
+            Forecast { done: 100, left: 300.0, spread: 2.0, range: Some([0.5, 2.0]), nodes_per_second: 10.0 };
         assert_eq!((forecast.share_done(100), forecast.seconds_left(100)), (0.25, Some([15.0, 60.0])));
         assert_eq!((forecast.share_done(200), forecast.seconds_left(200)), (0.5, Some([10.0, 40.0])));
         assert!(forecast.share_done(500) < 0.8);
         assert!(forecast.seconds_left(700).is_some() && forecast.seconds_left(701).is_none());
-        let unsure = Forecast { spread: 6.0, ..forecast };
+        let unsure = Forecast { spread: 6.0, range: None, ..forecast };
         assert_eq!((unsure.share_done(100), unsure.seconds_left(100)), (0.1, None));
         for left in [f32::NAN, f32::INFINITY, -500.0] {
             let nonsense = Forecast { left, ..forecast };

@@ -4,6 +4,7 @@
 //! what is left. Iterative [`deepening`] raises the bounds of the open subtrees, and a [`survey`] samples their sizes. Both need only the
 //! ledgers, so they serve one machine and a fleet alike.
 
+mod caution;
 mod deepening;
 mod forecast;
 mod scene;

@@ -63,7 +63,13 @@ mod tests {
         let mut share = Share::default();
         let step = |percent: u64| {
             let left = (100 - percent) as f32 * 1000.0 * error(percent);
-            share.advance(Forecast { done: percent * 1000, left, spread: 2.0, nodes_per_second: 1.0 });
+            share.advance(Forecast {
+                done: percent * 1000,
+                left,
+                spread: 2.0,
+                range: None,
+                nodes_per_second: 1.0,
+            });
             share.done()
         };
         (1..100).map(step).collect()

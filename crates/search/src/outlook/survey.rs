@@ -5,6 +5,7 @@
 //! leaf, its old probes count for ever less beside those of the new leaves below it.
 
 use super::Forecast;
+use super::caution::Caution;
 use super::forecast::LEAST_SPREAD;
 use super::scene::{Kept, Scene};
 use crate::estimate::probe::{Probe, Profile};
@@ -36,6 +37,7 @@ pub struct Survey {
     /// Times, and the nodes that had been searched by then, over the last quarter of the survey's life.
     pace: VecDeque<(Duration, u64)>,
     began: Option<Duration>,
+    caution: Caution,
     random: u64,
 }
 
@@ -90,8 +92,8 @@ impl Size {
 
 impl Survey {
     pub fn new(seed: u64) -> Self {
-        let (cursor, samples, terms, leaves, is_sure, attempt, pace, began) = Default::default();
-        Self { cursor, samples, terms, leaves, is_sure, attempt, pace, began, random: mix(seed) }
+        let (cursor, samples, terms, leaves, is_sure, attempt, pace, began, caution) = Default::default();
+        Self { cursor, samples, terms, leaves, is_sure, attempt, pace, began, caution, random: mix(seed) }
     }
 
     pub fn follow(&mut self, ledgers: &[Ledger], now: Duration) {
@@ -99,6 +101,9 @@ impl Survey {
             ledgers.iter().map(|ledger| (ledger.cutoff(), ledger.problem().method())).collect();
         if terms.iter().zip(&self.terms).any(|(new, old)| new.1 != old.1) {
             self.pace.clear();
+        }
+        if terms != self.terms {
+            self.caution = Caution::default();
         }
         let (mut old, mut sampling) = (std::mem::take(&mut self.samples), self.attempt.take());
         self.leaves.clear();
@@ -148,7 +153,7 @@ impl Survey {
     }
 
     /// For the ledgers that were last followed. With no samples it says nothing, and so withdraws the last one.
-    pub fn forecast(&self, ledgers: &[Ledger]) -> Option<Forecast> {
+    pub fn forecast(&mut self, ledgers: &[Ledger]) -> Option<Forecast> {
         let (&(then, before), &(now, done)) = self.pace.front().zip(self.pace.back())?;
         let Size { nodes, probes } = self.left(ledgers);
         Some(Forecast {
@@ -159,6 +164,7 @@ impl Survey {
             } else {
                 f32::INFINITY
             },
+            range: self.caution.range(done as f64, nodes * SHORTFALL, probes),
             nodes_per_second: (done.saturating_sub(before) as f64 / (now - then).as_secs_f64().max(1e-9))
                 as f32,
         })
