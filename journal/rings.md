@@ -84,6 +84,19 @@ So a search with trees takes steps at each node, and the simplex finishes it. A 
 
 `rules` has steps of its own, which project each vertex's columns onto a simplex. Streets that share a column break those blocks here, so the two were not joined.
 
+### Branching with trees
+
+Maps of 400 to 800 towns, with a third or a half protected, are the smallest that need a real search. One thread, in nodes and seconds:
+
+| | 400 with 200, seed 22 | Seed 24 | 500 with 150, seed 23 |
+|---|---|---|---|
+| Steps, and the dearest doubtful column of the core | 139, 43 | 256, 43 | Open after 865 and 300 |
+| The same, with the core's vertices too | 141, 62 | 489, 106 | |
+| The simplex, with reliability branching | 23, 33 | 51, 54 | Open after 69 and 240 |
+| **Steps, with pseudocosts from the children** (`pseudocosts.rs`) | 73, 26 | 213, 34 | 662, 223 |
+
+Trials make the tree a fifth as large, but a node of the simplex takes 1 to 3 s, and one of steps 0.15 to 0.3. Pseudocosts cost nothing.
+
 ### What else lost
 
 | Idea | Result |

@@ -106,15 +106,38 @@ So the real gain is 4 to 6% without faults, half of the simulated one, and none 
 The gain is small. Simulated on `scenarios/short-jobs.toml`, 90% of the workers were busy after 0.50, 0.55 and 0.35 s, against 0.50, 0.56 and 0.60 s without, in three pairs.
 [304 real cores](runs/three-hundred-cores.md) took 0.45 to 0.62 s.
 
+### Why so many crossed
+
+In long runs 6 to 35% of the steals crossed sites. We took that for the price of eagerness. But with thieves that asked for a million times their tasks' length, 14% still did.
+A victim gave whatever it had queued, to anybody. And it often has something: a thief's lifelines all give at once, and it can search only one of their gifts.
+
+Simulated, with deaths. The 30 peers search every node for 100 s, and are means of three seeds. The 900 skip, and are one seed of 60 s.
+
+| | 30 peers: seconds | Steals | Across sites | 900 peers: seconds | Steals | Across sites |
+|---|---|---|---|---|---|---|
+| Before | 104.6 | 1,286 | 18.6% | 66.1 | 22,983 | 4.9% |
+| **An early thief abroad is refused unless a task here is as old as it wants** | 104.5 | 1,123 | 8.2% | | | |
+| **...and an idle one first waits a tenth of its tasks' length** | 104.5 | 1,123 | 8.2% | 66.7 | 24,783 | 3.0% |
+| ...and 20 times as old for 5, or 15 at 900 | 104.7 | 1,637 | 5.7% | 67.5 | 30,619 | 2.5% |
+| ...and only a quarter of the idle ask | 104.5 | 1,461 | 5.0% | | | |
+| ...or nobody asks early | 104.8 | 2,029 | 4.7% | | | |
+
+The wait matters only where nodes are slow: with steps of a quarter of a second it took 30 peers from 14.7% to 10.0%.
+At 15 times, 30 peers went from 27% to 6% in a run of 25 minutes, and 30 peers of 16 threads from 43% to 16% in one of a minute.
+
+**Beyond the first row, a lower share is mostly more steals at home.** A small site that waits for larger nodes is poorer, and cuts what it has into more pieces. So small fleets still miss 3%, on purpose.
+It costs time too. Nine peers that are cut for 25 s of their 60 took 64.6 s before, and 64.7, 65.0 and 65.6 with factors of 3, 5 and 8, each within 0.3. A test of the pace caught the 8.
+**So the factor is the site's number of peers, up to 8.**
+
 ## The choice
 
 **Work flows to a site that is getting poor, before it runs dry.** The length of a peer's recent tasks says how rich its site is. In a site of 300, one in five of
-the peers whose task ends asks abroad, for a node five times as old as that. Between sites that are alike, such requests are mostly refused. The rest is the rows in bold.
+the peers whose task ends asks abroad, for a node eight times as old as that. Between sites that are alike, such requests are mostly refused. The rest is the rows in bold.
 
 What it costs, and what it misses:
 
-- All eagerness buys time with steals across sites. **The target of 3% holds only for long runs of large sites.** At 90 peers it is 8 to 14%, and among peers of 16 threads 15 to 20%,
-  not counting steals between a peer's own threads. At 9 peers it is about a quarter (20% before the rules for short jobs), since a site of three often has nothing to steal.
+- All eagerness buys time with steals across sites. **The target of 3% holds only for long runs of large sites.** At 30 peers it is 6 to 8%, and among peers of 16 threads about 16%,
+  not counting steals between a peer's own threads. At 9 peers it is 18%, since a site of three often has nothing to steal.
 - **The target of 85% for short jobs was missed** in these runs. Half a second of round trips alone keeps a job of two seconds under it.
 
 ## Wrong guesses
