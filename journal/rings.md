@@ -139,6 +139,8 @@ These are single runs of `scripts/bench-rings.py` on an idle machine, verified. 
 | Lauf | 120 | 0.056% | 30 | 627 |
 | | All | Proved | 4.1 | 49 |
 
+With 120 of 6,000 towns on those roads, three fresh seeds (41 to 43) reached 0.1% in 38, 26 and 18 s, on 31 threads.
+
 On one thread, 3,000 towns with all protected are proved in 25 s, and 6,000 are within 0.017% in 33. With a fiftieth they are within 0.015% in 150 s, and on roads with a tenth within 0.031% in 70.
 
 **Threads gain little on the bound.** On roads with a tenth protected, one thread had 0.086% after 35 s, and 32 had 0.052% after 30. The LP gets 12 of them.
@@ -156,16 +158,28 @@ Each has one thread. Neither can find the cuts by itself, so each was given the 
 | 300 with 30, seed 3 | 0.9 | 8.7 | No plan after 20 |
 
 On the flow model of `scripts/fuzz-rings.py`, which needs no cuts, HiGHS took 124 s for 60 maps of 40 towns and 131 s for 8 of 90, with the time to build them. Gridwise took 1.8 s and 0.5.
+On maps of `generate` that model is far slower. These are processor seconds, and for the rivals only those of the solve. Their optima were ours.
+
+| Towns, protected | Gridwise | HiGHS | SCIP |
+|---|---|---|---|
+| 12, all | 0.01 | 0.1 | 0.1 |
+| 20, all | 0.02 | 5.2 | 4.7 |
+| 20, 5 | 0.01 | 12 | 30 |
+| 30, all | 0.03 | 21 | 12 |
+| 30, 6 | 0.03 | Open after 40 s | Open after 40 s |
+
+That says as much of the model as of the solvers. The table with our cuts is the harder test.
 
 ## What was checked
 
 - Brute force agreed on 3,000 small maps, and HiGHS on 93 larger ones with drops, prizes, free edges and 0 to 3 exchanges. Each certificate passed. Nearly all closed at the root, so they say little of the branching.
 - The certificates of 500 towns, of 1,500 (15 nodes, 1.8 MB) and of Lauf with all protected (0.4 MB) passed.
 - Six one-thread peers on two cores, of which two were killed in each run, proved 300 towns with 30 protected, and 1,500 with all. Five of them ran windows in the first. The optima were those of one machine, the certificates passed, and no promise was broken.
-- **Thirty peers have no figure.** `lab run` on 6,000 towns, with a limit of 150 s, had printed no report after 420. The likely cause, which was not confirmed, is the checker of histories: it walks a plan once for each of its edges.
+- [Thirty peers](runs/long-search-of-0.6.md#a-search-for-rings-on-30-peers) proved 500 towns with 150 protected ten times sooner than one thread.
 
 ## Still open
 
 - 6,000 towns with a fiftieth protected are not proved. Their gaps lie in many places, which should be closed apart.
 - A round at the root works on the whole map, though late in a run only a few places are fractional.
+- A fleet can need [ten times the nodes](runs/long-search-of-0.6.md#a-search-for-rings-on-30-peers) of one thread.
 - The root's LP runs on one machine. A fleet shares only its windows and the search.

@@ -66,9 +66,9 @@ On hc7p with three bounds off, a range had held on 5 of 14 reads, and said "1 to
 Four runs of hc7p and three of bip42p and bip42u held 21 times in 23, so that failure did not come again there. Two others did.
 
 - **A stale range.** When the search changed its bound, or found a better tree, the survey threw its samples away and said nothing. The old forecast stayed up until the new nodes had outrun it, and those were 30 times slower. Now an empty forecast replaces it.
-- **A tree that fools the probes.** hc8p, with only the bounds of stars and dual ascent, has 10.5 million nodes. For most of its run, 20 to 60 probes agreed that 1 to 3 million were left. Once they said 87,000 of 9.8 million.
+- **A tree that fools the probes.** hc8p, with its cover, flow and cut bounds off, has 10.5 million nodes. For most of its run, 20 to 60 probes agreed that 1 to 3 million were left. Once they said 87,000 of 9.8 million.
 
-These are the reads after the first tenth. 895 were made, and 620 or more of them on two runs of that tree, so it weighs most. The logarithm of each reach is over the root of the probes.
+These are the reads after the first tenth. 895 were made, most of them on two runs of that tree, so it weighs most. The logarithm of each reach is over the root of the probes.
 
 | The range | Shown | Held |
 |---|---|---|
@@ -80,6 +80,6 @@ These are the reads after the first tenth. 895 were made, and 620 or more of the
 | **2 and 12, and since a sixteenth** (`caution.rs`) | 61 | 93% |
 
 **The 93% is of the logs that the rule was chosen on, and it is bought by silence.** All 61 reads are of one run. No search of a million nodes or fewer showed a range, though theirs had held.
-It now takes 19 probes' worth to show one, and 300 for its ends to be within a factor of 4. So the survey goes on to 10,000, and not 400. The share done is worked out as before.
+It now takes 23 probes' worth to show one, and 300 for its ends to be within a factor of 4. So the survey goes on to 10,000, and not 400. The share done is worked out as before.
 
 Not tried: a probe that visits the second child first, or strata that count a step along the spine for less than a step off it. A better probe is what would let the range show more often.

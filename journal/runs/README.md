@@ -33,6 +33,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [three-hundred-cores](three-hundred-cores.md) | 304 real cores on 6,000-town maps, and why one core's rate is hard to know |
 | [real-machines](real-machines.md) | Time to proof, efficiency and the loss to deaths, on one machine and on separate ones |
 | [power-cuts](power-cuts.md) | What is acknowledged survives real losses of power |
+| [long-search-of-0.6](long-search-of-0.6.md) | Thirty simulated hours, and a search for rings on 30 peers |
 | [cost-against-size](cost-against-size.md) | The 30-hour run, and fleets of 90 to 9,000 peers, simulated |
 | [earlier-benchmarks](earlier-benchmarks.md) | The solver and the fleet at the commits up to 0.3, beside `baseline`, `round-1` and the rivals |
 | [baseline](baseline.md) | The commit that later work is timed against, and its figures |
