@@ -1,6 +1,6 @@
 //! A site is served by any cable within its reach, but it has edges only to the *rim*, where the roads enter its circle. Any
 //! plan that is partly outside the circle passes the rim. So the vertices inside get edges only where a best plan might
-//! never cross it: beside an exchange, or where the whole plan might be that small.
+//! never cross it: where the whole plan might be that small, or beside an exchange. There only its ways in need them.
 
 use super::draft::Draft;
 use super::legend::{Entry, Stretch};
@@ -47,7 +47,7 @@ pub fn complete(draft: &mut Draft, reach: Option<f64>, budget: &Budget) -> Resul
 fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), ImportError> {
     let map = Map::new(draft, reach);
     let trunk = LazyCell::new(|| trunk(draft, &tips::all(draft)));
-    let mut added = Vec::new();
+    let (mut added, is_rooted) = (Vec::new(), draft.those(&Demand::Root).next().is_some());
     // A drop is forced by being its site's only edge.
     let held = HashSet::<usize>::from_iter(draft.legend.iter().filter_map(|entry| match *entry {
         Entry::Forced(edge, stub) if edge == stub => Some(draft.edges.get(edge.checked_sub(1)?)?.ends[0]),
@@ -64,6 +64,9 @@ fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Impor
         let mut inside = trunk.around(map.at(site), reach).map_err(|crowded| crowded.by_reach(reach))?;
         inside.retain(|vertex| !known.contains(vertex) && plane.metres(map.at(*vertex)) <= reach);
         inside.sort_unstable();
+        if is_rooted {
+            inside = map.ways_in(site, &inside);
+        }
         budget.spend(BYTES_PER_EDGE * inside.len())?;
         added.extend(inside.into_iter().map(|vertex| [site, vertex]));
     }
@@ -131,6 +134,15 @@ impl<'a> Map<'a> {
         let places = self.neighbours(vertex).iter().filter(|next| self.draft.positions[next.0].is_some());
         let radius = places.map(|next| self.apart(vertex, next.0)).fold(self.reach, f64::max);
         (vertex, MARGIN * (self.reach + radius))
+    }
+
+    /// Those of the sorted vertices `inside` that cable can come to from where it does not yet serve the site.
+    fn ways_in(&self, site: usize, inside: &[usize]) -> Vec<usize> {
+        let rim = self.neighbours(site).iter().filter(|next| next.1 == 0).map(|next| next.0);
+        let serving = HashSet::<usize>::from_iter(rim.chain(inside.iter().copied()));
+        let is_outside =
+            |&(next, _): &(usize, u64)| !serving.contains(&next) && !self.draft.groups.contains(&next);
+        inside.iter().copied().filter(|&vertex| self.neighbours(vertex).iter().any(is_outside)).collect()
     }
 
     fn may_hold_a_plan(&self, budget: &Budget) -> Result<Vec<usize>, ImportError> {
