@@ -1,6 +1,6 @@
 //! The files of one `submit`. All are checked before any is sent, so packing only takes the cores that checking leaves.
 //!
-//! The largest go first in both. Then no core ends long after the others, and the longest jobs tend to begin first.
+//! The largest are checked first, so that no core ends long after the others. The longest jobs are packed first, and so begin first.
 
 use crate::input::Input;
 use crate::layers::Opened;
@@ -9,8 +9,9 @@ use anyhow::{Context, Result};
 use api::Upload;
 use peer::loader::Loaded;
 use std::cmp::Reverse;
-use std::path::PathBuf;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use steiner::{Assurance, Settings};
 use tokio::sync::oneshot;
 
@@ -20,6 +21,9 @@ const TEXT_HELD: u64 = 512 << 20;
 /// A lone file of this size is left to the peer's check, which is the same. Two in a row would cost seconds.
 const LARGE_FILE_BYTES: usize = 16 << 20;
 
+/// For each byte, a map with groups or prizes takes about so many times as long as a plain one.
+const SLOWNESS_OF_SITES: usize = 8;
+
 /// A file that has passed its check.
 pub struct Submission {
     pub name: String,
@@ -28,7 +32,21 @@ pub struct Submission {
     pub packed: oneshot::Receiver<Result<Upload, api::Error>>,
 }
 
-type Step = Box<dyn FnOnce() + Send>;
+type Step = Box<dyn FnOnce(&Mutex<Steps>) + Send>;
+
+/// Those that are left. The last of each list is next.
+#[derive(Default)]
+struct Steps {
+    checks: Vec<Step>,
+    /// By how long their jobs may take, and then in the order of the files.
+    packings: BTreeMap<(usize, Reverse<usize>), Step>,
+}
+
+impl Steps {
+    fn next(&mut self) -> Option<Step> {
+        self.checks.pop().or_else(|| Some(self.packings.pop_last()?.1))
+    }
+}
 
 /// Each file or its fault, in their order. Packing goes on after this has returned.
 pub fn check(
@@ -39,59 +57,72 @@ pub fn check(
     // To verify, an instance keeps a copy of its text. No file is refused for that.
     let is_verified = settings.assurance == Assurance::Verify;
     let settings = if is_verified { settings.with_assurance(Assurance::Plain) } else { settings };
-    let (start, mut steps, mut outcomes) = (start.map(Arc::new), Vec::new(), Vec::new());
-    let is_alone = paths.len() == 1;
-    for path in paths {
+    let (start, mut checks, mut outcomes) = (start.map(Arc::new), Vec::new(), Vec::new());
+    let sizes = Vec::from_iter(paths.iter().map(|path| std::fs::metadata(path).map_or(0, |file| file.len())));
+    for (index, may_wait) in in_order(&sizes) {
         let ((on_checked, checked), (on_packed, packed)) = (oneshot::channel(), oneshot::channel());
-        let (own_path, shown, start) = (path.clone(), path.display().to_string(), start.clone());
-        let read = move || text_with_start(&own_path, start.as_deref()).map_err(|error| format!("{error:#}"));
-        let text = Arc::new(LazyLock::new(read));
-        let same_text = text.clone();
-        let parse = move |text: &Vec<u8>| match is_alone && text.len() >= LARGE_FILE_BYTES {
-            true => Ok(text.len()),
-            false => Loaded::parse(text, settings)
-                .and_then(|loaded| loaded.check_for_fleet())
-                .map(|()| text.len())
-                .map_err(|fault| format!("{shown}: {fault}")),
-        };
-        let check: Step =
-            Box::new(move || _ = on_checked.send((**text).as_ref().map_err(String::clone).and_then(parse)));
-        let pack: Step =
-            Box::new(move || _ = (**same_text).as_ref().map(|text| on_packed.send(Upload::new(text))));
-        steps.push((std::fs::metadata(path).map_or(0, |file| file.len()), check, pack));
-        outcomes.push((Input::name_of(path), checked, packed));
+        let (path, start, is_alone) = (paths[index].clone(), start.clone(), paths.len() == 1);
+        let check: Step = Box::new(move |steps| match read(&path, start.as_deref(), settings, is_alone) {
+            Ok((text, length)) => {
+                _ = on_checked.send(Ok(text.len()));
+                let pack: Step = Box::new(move |_| _ = on_packed.send(Upload::new(&text)));
+                match may_wait {
+                    true => _ = steps.lock().map(|mut it| it.packings.insert((length, Reverse(index)), pack)),
+                    false => pack(steps),
+                }
+            }
+            Err(fault) => _ = on_checked.send(Err(fault)),
+        });
+        checks.insert(0, check);
+        outcomes.push((index, checked, packed));
     }
-    on_all_cores(in_order(steps))?;
-    let outcomes = outcomes.into_iter().map(|(name, checked, packed)| {
+    on_all_cores(Steps { checks, ..Steps::default() })?;
+    outcomes.sort_by_key(|outcome| outcome.0);
+    let outcomes = outcomes.into_iter().map(|(index, checked, packed)| {
+        let name = Input::name_of(&paths[index]);
         let checked = checked.blocking_recv().with_context(|| format!("{name} could not be checked"))?;
         Ok(checked.map(|bytes| Submission { name, bytes, packed }))
     });
     outcomes.collect()
 }
 
-/// From each file's size, check and packing.
-fn in_order<T>(mut files: Vec<(u64, T, T)>) -> Vec<T> {
-    files.sort_by_key(|&(bytes, ..)| Reverse(bytes));
-    let (mut first, mut last, mut held) = (Vec::new(), Vec::new(), 0);
-    for (bytes, check, pack) in files {
-        first.push(check);
-        if held + bytes <= TEXT_HELD {
-            held += bytes;
-            last.push(pack);
-        } else {
-            first.push(pack);
-        }
+/// A sound file's text, and a guess at the length of its job.
+fn read(
+    path: &Path,
+    start: Option<&Opened>,
+    settings: Settings,
+    is_alone: bool,
+) -> Result<(Vec<u8>, usize), String> {
+    let text = text_with_start(path, start).map_err(|error| format!("{error:#}"))?;
+    if is_alone && text.len() >= LARGE_FILE_BYTES {
+        return Ok((text, 0));
     }
-    first.into_iter().chain(last).collect()
+    let loaded = Loaded::parse(&text, settings).and_then(|loaded| loaded.check_for_fleet().map(|()| loaded));
+    let loaded = loaded.map_err(|fault| format!("{}: {fault}", path.display()))?;
+    let is_plain = loaded.file().is_none_or(|file| file.sites().are_plain());
+    let length = text.len() * if is_plain { 1 } else { SLOWNESS_OF_SITES };
+    Ok((text, length))
+}
+
+/// The files of these sizes, each with whether its text may be held until all have been checked.
+fn in_order(sizes: &[u64]) -> Vec<(usize, bool)> {
+    let (mut order, mut held) = (Vec::from_iter(0..sizes.len()), 0);
+    order.sort_by_key(|&index| Reverse(sizes[index]));
+    let hold = |index: usize| {
+        let fits = held + sizes[index] <= TEXT_HELD;
+        held += u64::from(fits) * sizes[index];
+        (index, fits)
+    };
+    order.into_iter().map(hold).collect()
 }
 
 /// Not on rayon's threads: one of those that waits within a step may take up the next, which waits for it.
-fn on_all_cores(steps: Vec<Step>) -> Result<()> {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(steps.len());
-    let queue = Arc::new(Mutex::new(steps.into_iter()));
+fn on_all_cores(steps: Steps) -> Result<()> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(steps.checks.len());
+    let steps = Arc::new(Mutex::new(steps));
     for thread in 0..threads {
-        let queue = queue.clone();
-        let work = move || std::iter::from_fn(|| queue.lock().ok()?.next()).for_each(|step| step());
+        let steps = steps.clone();
+        let work = move || std::iter::from_fn(|| steps.lock().ok()?.next()).for_each(|step| step(&steps));
         if let (Err(error), 0) = (std::thread::Builder::new().spawn(work), thread) {
             return Err(error).context("cannot start a thread");
         }
@@ -101,6 +132,8 @@ fn on_all_cores(steps: Vec<Step>) -> Result<()> {
 
 #[test]
 fn the_largest_go_first_and_packing_waits_only_for_what_may_be_held() {
-    let files = vec![(1, "a", "A"), (TEXT_HELD + 1, "b", "B"), (TEXT_HELD - 2, "c", "C"), (2, "d", "D")];
-    assert_eq!(in_order(files).concat(), "bBcdaACD");
+    assert_eq!(
+        in_order(&[1, TEXT_HELD + 1, TEXT_HELD - 2, 2]),
+        [(1, false), (2, true), (3, true), (0, false)]
+    );
 }

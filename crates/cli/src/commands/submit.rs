@@ -62,7 +62,7 @@ impl Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    peer::Allocator::use_huge_pages();
+    peer::Allocator::suit_maps();
     let files = batch::check(&args.files, args.settings().solver()?, args.solving.open_start()?)?;
     files.iter().filter_map(|file| file.as_ref().err()).for_each(|fault| eprintln!("error: {fault}"));
     let Ok(submissions) = files.into_iter().collect::<Result<Vec<_>, _>>() else { return Ok(Exit::BadInput) };
