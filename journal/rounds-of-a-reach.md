@@ -5,7 +5,7 @@
 **A profile by call path said otherwise.** Of 30 s, the root's flows took 5.5, its steps 4.0, [patches](patches.md) 5.0, the endgame 7.5 and shown bounds 1.7.
 Exact duals, building shards and rounding, which do pass over all points, took 2.7. So the smaller LP was not built. On Utrecht those are 7 s of the first 39, and it may still pay there.
 
-**Decision.** None of the changes below is in the product. Parts of a round got cheaper, but [whole solves](#whole-solves) on threads did not. The code is on a side branch of the history: b1c857e6 for flows, c975f0b8 for shards, and 91c71562 for windows.
+**Decision.** Only the flows and the narrower first window are in the product, [since later](supple-steps.md). Parts of a round got cheaper, but [whole solves](#whole-solves) on threads did not. The code is on a side branch of the history: b1c857e6 for flows, c975f0b8 for shards, and 91c71562 for windows.
 
 All figures are single runs on a shared machine, with no link-time optimisation unless said. The same work varied by a fifth. Nothing was timed on eight cores.
 
