@@ -93,3 +93,8 @@ That million was acknowledged after 16.4 s through curl and 17.1 s through Pytho
 2. Every keeper parses every file, for 6 to 8 core-seconds a quarter. On a shared machine that is most of what is not solving. It needs only the graph, which is a quarter of an imported file.
 3. A first gateway's death in mid-batch costs 1.5 s, or 4.5 s and up to 1.6 more copies on 111 simulated peers.
 4. One file crosses each link whole. Half over each, and swapped, would halve a lone region's acknowledgement.
+
+## The longest jobs first
+
+A quarter's last maps are those with groups or prizes, and they have a quarter of the largest file's bytes. So they left the client in the middle of the batch. A file with sites now counts eight times when it waits to be packed (`cli/batch.rs`),
+and the client's checks take their small blocks from mimalloc. By the timeline that is worth about 0.3 s. It was not timed.

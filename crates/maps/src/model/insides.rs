@@ -1,6 +1,6 @@
 //! A site is served by any cable within its reach, but it has edges only to the *rim*, where the roads enter its circle. Any
 //! plan that is partly outside the circle passes the rim. So the vertices inside get edges only where a best plan might
-//! never cross it: where the whole plan might be that small, or beside an exchange. There only its ways in need them.
+//! never cross it: where the whole plan might be that small, or beside an exchange. There only the ways in need them.
 
 use super::draft::Draft;
 use super::legend::{Entry, Stretch};
@@ -19,6 +19,8 @@ use std::sync::OnceLock;
 use steiner::format::Amount;
 
 const BYTES_PER_EDGE: usize = 200;
+/// Beside an exchange, a larger inside lists only its ways in. The solver would trim it to those (journal/wide-reaches.md).
+const MOST_LISTED: usize = 100;
 /// A plan is tried from so many sites.
 const STARTS: usize = 5;
 /// For distances and sums that are not exact.
@@ -64,7 +66,7 @@ fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Impor
         let mut inside = trunk.around(map.at(site), reach).map_err(|crowded| crowded.by_reach(reach))?;
         inside.retain(|vertex| !known.contains(vertex) && plane.metres(map.at(*vertex)) <= reach);
         inside.sort_unstable();
-        if is_rooted {
+        if is_rooted && inside.len() > MOST_LISTED {
             inside = map.ways_in(site, &inside);
         }
         budget.spend(BYTES_PER_EDGE * inside.len())?;

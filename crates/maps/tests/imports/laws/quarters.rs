@@ -61,6 +61,16 @@ fn a_plan_that_is_given_back_costs_only_its_rent() {
 }
 
 #[test]
+fn wide_circles_beside_an_exchange_list_only_their_ways_in() {
+    let sites = (1..=150).map(|at| site(&format!("s{at}"), [f64::from(at) * 5.0 + 1.0, 0.0]));
+    let rules = Rules { reach: Some(300.0), ..Rules::default() };
+    let plan = Town { rules, ..street("class,price\n*,10", sites) }.plan();
+    assert!((plan.cost - 4510.0).abs() < 15.0, "{}", plan.cost);
+    let edges = plan.file.lines().filter(|line| line.starts_with("E ")).count();
+    assert!((300..5000).contains(&edges), "{edges}");
+}
+
+#[test]
 fn a_duct_pays_this_quarters_rent_by_any_of_its_attributes() {
     let duct = |east: &str| {
         let part =
