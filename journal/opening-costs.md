@@ -43,4 +43,4 @@ With a reach, a drop is cut where it passes other sites. Those vertices are *yar
 
 - With a longest route the plan is poor, since annealing seldom opens another exchange: Lauf with 12 candidates at 2.5 km is 0.67% open after 30 s on one thread. It was 2.4% until [the LP had a cut round the roots](longest-route.md#the-search-and-exchanges-that-cost-something).
 - The plain solver runs within one machine's presolve, so a fleet shares only the branches.
-- It is refused with `protect`, where a gate's edge would pass for a trench, and between towns.
+- It is refused with `protect`, where a gate's edge would pass for a trench. Between towns it needs no rule, since cable may pass any town.

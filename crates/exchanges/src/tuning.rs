@@ -8,9 +8,9 @@ use std::time::Duration;
 /// Solves of the relaxation at the root, and at a node, before it is split.
 pub const ROUNDS: [u32; 2] = [16, 4];
 /// A first surcharge is at most this share of the opening cost, so that a candidate seldom opens for its sake,
-pub const SURCHARGE_SHARE: f64 = 0.25;
+pub const SURCHARGE_SHARE: f64 = 0.08;
 /// and at most so many mean costs of an edge. A way through a plot saves one gap in a street.
-pub const SURCHARGE_EDGES: f64 = 16.0;
+pub const SURCHARGE_EDGES: f64 = 4.0;
 /// A cover's price rests once another could raise the bound by no more than this share.
 pub const LEAST_RISE: f64 = 2e-5;
 /// A solve at the root ends early at this gap, if other prices are to follow.

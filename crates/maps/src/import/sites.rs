@@ -43,7 +43,7 @@ impl Import<'_> {
         for (files, are_exchanges) in [(&self.sites, false), (&self.exchanges, true)] {
             for file in Tiles::of(files, reader.budget)?.iter() {
                 let mut sites = Sites::read(&file, Form::SITES, &self.hints, reader)?;
-                exchanges::read_terms(&sites.table, &mut sites.all, are_exchanges, false)?;
+                exchanges::read_terms(&sites.table, &mut sites.all, are_exchanges)?;
                 kept.of_sites(&mut sites);
                 has_commas |= sites.table.places_have(DecimalMark::Comma);
                 let is_nameless = sites

@@ -6,6 +6,7 @@ use crate::earth;
 use crate::error::{quote, quote_all};
 use crate::join::bytes_of_cuts;
 use crate::model::legend::Entry;
+use crate::model::openings;
 use crate::model::terms::Terms;
 use crate::price::avoid::Areas;
 use crate::read::gis::{Dataset, Purpose, Reader};
@@ -21,6 +22,7 @@ use crate::towns::network::{Network, Town};
 use crate::towns::{examples, lines, propose, routes};
 use crate::{Budget, ImportError, limits};
 use std::collections::BTreeSet;
+use steiner::format::Amount;
 
 /// What a town and its proposed routes take. The figures are measured, and a test holds a peer to them.
 const BYTES_PER_TOWN: usize = 900;
@@ -42,6 +44,8 @@ struct Words {
     legend: Vec<Entry>,
     protected: BTreeSet<usize>,
     terms: Terms,
+    /// The exchanges that cost something to open, each with that and whether it is required.
+    openings: Vec<(u32, Amount, bool)>,
 }
 
 /// What the file of towns shows of the files that refer to it.
@@ -73,12 +77,18 @@ impl Import<'_> {
         let is_in_km = has_revenues && self.routes.is_none() && self.price_per_km.is_none();
         let warning =
             "a kilometre of cable costs 1, in the unit of the revenues; give its price with --price-per-km";
+        words.notes.extend((!words.openings.is_empty()).then(|| openings::NOTE.into()));
         words.notes.extend(ledger.notes());
         let mut remarks = [vec![network.summary()], words.notes.clone()].concat();
         words.notes.extend(self.attribution.map(str::to_owned));
         let mut draft = network.draft(words.notes);
         draft.legend.extend(words.legend);
         (draft.protected, draft.terms) = (words.protected, words.terms);
+        for (town, cost, is_required) in words.openings {
+            let stated = decimal(&cost);
+            let gate = openings::add_gate(&mut draft, town, cost, is_required);
+            draft.legend.extend(stated.map(|cost| Entry::Gate(town, gate, cost)));
+        }
         remarks.extend(limits::impose(&mut draft, self.limit()?)?);
         Ok(Imported {
             remarks,
@@ -96,7 +106,7 @@ impl Import<'_> {
         reader: Reader,
     ) -> Result<(Vec<Town>, Signs), ImportError> {
         let mut towns = Sites::read(towns, Form::TOWNS, &self.hints, reader)?;
-        crate::read::exchanges::read_terms(&towns.table, &mut towns.all, false, true)?;
+        crate::read::exchanges::read_terms(&towns.table, &mut towns.all, false)?;
         towns.require_ids()?;
         let Sites { all, table, doubt_of_axes } = towns;
         refuse_nowhere(&all, &table)?;
@@ -119,6 +129,7 @@ impl Import<'_> {
             words.protected.extend((town.is_protected || self.protects_all).then_some(vertex as usize - 1));
             words.terms.capacities.extend(town.capacity.map(|own| (vertex as usize - 1, own)));
             words.terms.premises.extend(town.demand().map(|_| (vertex as usize - 1, town.premises())));
+            words.openings.extend(town.opening().map(|cost| (vertex, cost.clone(), town.is_required)));
             words.legend.extend(town.is_required.then_some(Entry::Required(vertex)));
         }
 
@@ -195,6 +206,7 @@ impl Import<'_> {
             let notes = lines::add(network, drawn, routes::MOST_DECIMAL_PLACES);
             words.notes.extend(notes.map_err(|fault| ImportError::in_file(file, fault))?);
         }
+        words.openings.retain(|&(town, ..)| !earlier.has_opened(network, town as usize - 1));
         words
             .legend
             .extend(earlier.served(network).into_iter().map(|town| Entry::WasServed(town as u32 + 1)));

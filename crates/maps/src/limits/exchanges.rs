@@ -18,21 +18,24 @@ pub fn impose(draft: &mut Draft) -> Result<Option<String>, ImportError> {
         draft.terms = of_sites(draft)?;
     }
     keep_what_holds(draft);
-    let Some(section) = draft.terms.section(&draft.demands).filter(|own| !own.capacities.is_empty()) else {
-        return Ok(None);
-    };
+    match (shortfall(draft), draft.terms.capacities.len()) {
+        (Some(words), _) => Err(ImportError(words)),
+        (None, count) => Ok((count > 0).then(|| format!("{NOTE}: {count}."))),
+    }
+}
+
+/// In words, if the capacities are too few for what must be served.
+pub fn shortfall(draft: &Draft) -> Option<String> {
+    let section = draft.terms.section(&draft.demands).filter(|own| !own.capacities.is_empty())?;
     let edges = draft.edges.iter().map(|edge| edge.ends.map(|end| end as u32));
     let roots = Vec::from_iter(draft.those(&Demand::Root).map(|root| root as u32));
     let required = draft.those(&Demand::Required).map(|site| site as u32).chain(roots.iter().copied());
-    let sites = draft.legend.iter().filter_map(Entry::site);
-    let plots = HashMap::from_iter(sites.filter_map(|site| Some((site.gate? - 1, site.vertex? - 1))));
+    let plots = draft.legend.iter().filter_map(Entry::gate).map(|[own, gate]| (gate - 1, own - 1));
+    let plots = HashMap::from_iter(plots);
     let names = |vertices: &[u32]| {
         draft.names(&Vec::from_iter(vertices.iter().map(|own| *plots.get(own).unwrap_or(own) as usize)))
     };
-    match section.shortfalls((draft.positions.len(), edges), &roots, required).first() {
-        Some(shortfall) => Err(ImportError(shortfall.in_words(names))),
-        None => Ok(Some(format!("{NOTE}: {}.", section.capacities.len()))),
-    }
+    Some(section.shortfalls((draft.positions.len(), edges), &roots, required).first()?.in_words(names))
 }
 
 fn of_sites(draft: &Draft) -> Result<Terms, ImportError> {

@@ -7,6 +7,8 @@ mod protection;
 mod routes;
 mod shortest;
 
+pub use exchanges::shortfall;
+
 use crate::ImportError;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
@@ -27,7 +29,7 @@ pub fn impose(draft: &mut Draft, limit: Option<Limit>) -> Result<Vec<String>, Im
         }
         Some(limit) => routes::impose(draft, limit)?,
         None if draft.protected.is_empty() => Vec::new(),
-        None if draft.legend.iter().filter_map(Entry::site).any(|site| site.gate.is_some()) => {
+        None if draft.legend.iter().any(|entry| entry.gate().is_some()) => {
             return Err(ImportError("an `opening_cost` cannot yet be combined with `protect`".into()));
         }
         None => protection::impose(draft)?,

@@ -40,6 +40,8 @@ pub enum Entry {
     Premises(u32, u32),
     /// A town that is to be served whatever that costs.
     Required(u32),
+    /// A town that costs something to open as an exchange, its [gate](super::openings), and that cost.
+    Gate(u32, u32, Decimal),
     /// A town that an earlier plan served.
     WasServed(u32),
     /// An edge's place in the file, counted from 1, and the points that it passes between its ends.
@@ -74,6 +76,15 @@ pub enum Entry {
 impl Entry {
     pub fn site(&self) -> Option<&Site> {
         if let Self::Site(site) = self { Some(site) } else { None }
+    }
+
+    /// An exchange's vertex, and its gate's.
+    pub fn gate(&self) -> Option<[u32; 2]> {
+        match self {
+            Self::Site(site) => Some([site.vertex?, site.gate?]),
+            Self::Gate(town, gate, _) => Some([*town, *gate]),
+            _ => None,
+        }
     }
 
     /// Whether a file in pieces has it before its graph, where a solver finds it.

@@ -73,6 +73,8 @@ pub(super) struct Town {
     pub is_required: bool,
     /// By an earlier plan.
     pub was_served: bool,
+    /// What a plan pays if it uses this exchange.
+    pub opening: Option<Amount>,
     pub(super) premises: Option<u32>,
 }
 

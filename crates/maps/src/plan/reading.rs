@@ -118,7 +118,7 @@ impl Atlas {
         let prizes = sites.prizes.iter().map(|prize| (prize.site, decimal(&prize.stated)));
         for (site, revenue) in graph.terminals().iter().map(|&site| (site, None)).chain(prizes) {
             let vertex = self.instance.number_of(site);
-            if held.get(&vertex) != Some(&None) {
+            if held.get(&vertex) != Some(&None) && !self.gates.contains_key(&vertex) {
                 let town = self.towns.entry(vertex).or_insert_with(|| Town::numbered("terminal", vertex));
                 (town.serve, town.is_source) = (true, sites.roots.binary_search(&site).is_ok());
                 let prize =
@@ -127,6 +127,9 @@ impl Atlas {
                     (required.contains(&vertex), premises.get(&vertex).copied());
                 town.revenue = prize.or_else(|| revenues.get(&vertex).cloned());
             }
+        }
+        for town in self.towns.values_mut().filter(|town| town.opening.is_some()) {
+            (town.serve, town.is_source) = (true, true);
         }
         for (vertex, town) in self.towns.iter_mut().filter(|(vertex, _)| self.too_far.contains_key(vertex)) {
             town.premises = premises.get(vertex).copied();
@@ -221,6 +224,10 @@ impl Atlas {
             Entry::Banned(polyline) => self.banned.push(polyline),
             Entry::Premises(vertex, premises) => drop(terms.premises.insert(vertex, premises)),
             Entry::Required(vertex) => drop(terms.required.insert(vertex)),
+            Entry::Gate(town, gate, cost) => {
+                self.gates.insert(gate, town);
+                self.towns.entry(town).or_default().opening = Amount::parse(cost.as_str());
+            }
             Entry::WasServed(vertex) => self.towns.entry(vertex).or_default().was_served = true,
             Entry::Priced(price) => self.price = Some(price),
             Entry::Tips(all) => terms.tips.extend(all.into_iter().map(|tip| tip as u32)),

@@ -62,7 +62,7 @@ impl Atlas {
             premises: town.premises().into(),
             is_source: town.is_source,
             was_served: town.was_served,
-            fee: None,
+            fee: town.opening.as_ref(),
         });
         if self.is_of_roads() { sites.collect() } else { towns.collect() }
     }
@@ -268,6 +268,7 @@ fn town_fields(town: &Town, is_connected: bool, status: &str) -> Fields {
         .with("status", serve.then_some(status))
         .with("revenue", &town.revenue)
         .with("source", town.is_source.then_some(true))
+        .with_amount(OPENING_COST, town.opening.as_ref())
         .with("required", town.is_required.then_some(true))
         .with("premises", serve.then(|| town.premises()))
         .with(WAS_SERVED, (town.was_served && serve && !town.is_source).then_some(true))

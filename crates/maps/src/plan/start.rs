@@ -46,8 +46,9 @@ impl Atlas {
         let reached: HashSet<u32> = edges.iter().flatten().copied().chain(spot).collect();
         let hung = self.edges_of_other_sites(&reached);
         let hubs = self.edges_of_hubs(&reached);
-        let gates = self.sites.iter().filter_map(|site| Some([site.vertex?, site.gate?]));
-        let gates = Vec::from_iter(gates.filter(|[own, _]| reached.contains(own)));
+        let gates = self.gates.iter().map(|(&gate, &own)| [own, gate]);
+        let mut gates = Vec::from_iter(gates.filter(|[own, _]| reached.contains(own)));
+        gates.sort_unstable();
         Ok([edges, hung, hubs, gates].concat())
     }
 

@@ -77,13 +77,8 @@ fn has_origins(table: &Table) -> bool {
 }
 
 /// Gives the exchanges their capacities, and refuses what a plan would not heed. A school's `capacity` is its own affair.
-/// `are_all` exchanges in a file of those, and a sheet of towns may have no opening costs.
-pub fn read_terms(
-    table: &Table,
-    sites: &mut [Site],
-    are_all: bool,
-    are_towns: bool,
-) -> Result<(), ImportError> {
+/// `are_all` exchanges in a file of those.
+pub fn read_terms(table: &Table, sites: &mut [Site], are_all: bool) -> Result<(), ImportError> {
     let numbers = table.numbers(CAPACITY);
     for (row, site) in table.rows.iter().zip(sites).filter(|(_, site)| !site.is_unwanted) {
         let (is_exchange, cell) = (are_all || site.is_source, table.cell(row, CAPACITY));
@@ -96,11 +91,10 @@ pub fn read_terms(
             fields.remove(CAPACITY[0]);
             site.attributes = fields.into();
         }
-        if site.opening_cost.as_ref().is_some_and(|own| own.float() > 0.0) && (are_towns || !is_exchange) {
-            return Err(table.cell(row, OPENING_COST).fault(match are_towns {
-                true => "an `opening_cost` needs a map of --roads",
-                false => "only an exchange has an `opening_cost`. Give it `source` 1",
-            }));
+        if site.opening_cost.as_ref().is_some_and(|own| own.float() > 0.0) && !is_exchange {
+            return Err(table
+                .cell(row, OPENING_COST)
+                .fault("only an exchange has an `opening_cost`. Give it `source` 1"));
         }
     }
     Ok(())

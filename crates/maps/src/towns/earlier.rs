@@ -26,6 +26,12 @@ impl Earlier {
         }
     }
 
+    /// Whether its cable starts at this town, and some of that has been built.
+    pub fn has_opened(&self, network: &Network, town: usize) -> bool {
+        matches!(self.0.get(&network.towns[town].id), Some([Some(_), None]))
+            && network.routes.iter().any(|route| route.is_existing && route.ends.contains(&town))
+    }
+
     /// Those that built cable joins to an exchange, or with none to another town.
     pub fn served(&self, network: &Network) -> Vec<usize> {
         if self.0.is_empty() {

@@ -22,6 +22,7 @@ pub fn options(draft: &Draft) -> BTreeMap<usize, u64> {
     let mut has_prizes = draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
     let own = |number: u32| (number as usize).wrapping_sub(1);
     for entry in &draft.legend {
+        fixed.extend(entry.gate().map(|[_, gate]| own(gate)));
         match entry {
             Entry::Site(site) => {
                 let Some(vertex) = site.vertex.map(own) else { continue };
@@ -81,8 +82,8 @@ pub fn apply(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
         }));
         let wanted = options.iter().filter(|(site, premises)| **premises > 0 && !lost.contains(site));
         draft.demands.extend(wanted.map(|(&site, _)| (site, Demand::Required)));
-        // With nothing to hold it to one part of the map, only the solver can choose the part.
-        if !is_held && !draft.cut_off().is_empty() {
+        // With nothing to hold it to one part of the map, only the solver can choose the part. So it is with too little room.
+        if !is_held && !draft.cut_off().is_empty() || crate::limits::shortfall(draft).is_some() {
             let costs = Vec::from_iter(draft.edges.iter().map(|edge| draft.amount(&edge.cost)));
             offer(draft, &costs.iter().sum::<Amount>().plus(1));
         }

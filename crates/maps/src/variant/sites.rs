@@ -85,6 +85,12 @@ pub fn change_in_graph(draft: &mut Draft, text: &str) -> Result<String, ImportEr
     };
     let site = vertex(draft, named).ok_or_else(|| ImportError(unknown()))?;
     let (number, revenue) = (site as u32 + 1, revenue(draft, site));
+    if draft.legend.iter().filter_map(Entry::gate).any(|own| own.contains(&number)) {
+        return Err(ImportError(format!(
+            "{} has an `opening_cost`; import it with its new terms",
+            draft.name(site)
+        )));
+    }
     draft
         .legend
         .retain(|entry| !matches!(entry, Entry::Revenue(own, _) | Entry::Required(own) if *own == number));

@@ -83,3 +83,14 @@ fn no_drawn_plan_breaks_a_capacity() {
         plan.assert_costs(plan.billed("total", "cost") + plan.billed("revenue forgone", "revenue"));
     }
 }
+
+#[test]
+fn a_curve_ends_where_the_exchanges_are_full() {
+    let house = |at| point([at, 0.0], json!({"revenue": 500}));
+    let exchange = point([0.0, 0.0], json!({"source": 1, "capacity": 2}));
+    let sites = layer([exchange, house(100.0), house(300.0), house(600.0)]);
+    let plan = Town { sites, ..holding(1, 1) }.plan();
+    plan.assert_costs(800.0);
+    let (points, _) = crate::curves::trace(&plan.file, Vec::new());
+    assert_eq!(points.last().unwrap()["premises"], 2);
+}

@@ -219,3 +219,27 @@ fn last_quarters_towns_are_not_won_again() {
         );
     }
 }
+
+#[test]
+fn a_town_opens_as_an_exchange_only_if_that_pays() {
+    let with = |terms: [&str; 5], existing: Option<&[u8]>| {
+        let row = |((id, at), terms)| format!("\n{id},{},{},{terms}", degrees(at)[1], degrees(at)[0]);
+        let rows = String::from_iter(PLACES.into_iter().zip(terms).map(row));
+        let towns = format!("id,lat,lon,source,opening_cost,capacity,required{rows}");
+        let (routes, existing) = (Some(dataset(ROUTES.as_bytes())), Vec::from_iter(existing.map(dataset)));
+        Solved::new(
+            Import { routes, existing, ..between(towns.as_bytes()) }.run(&Budget::unlimited()).unwrap().file,
+        )
+    };
+    let (town, dear) = (",,,", ["1,5,,", "1,100,,", ",,,", ",,,", ",,,"]);
+    // The cable passes `b`, which stays closed.
+    let plan = with(dear, None);
+    plan.assert_costs(78.0);
+    assert_eq!(statuses(&plan), json!(["served", "does_not_pay", "served", "served", "served"]));
+    assert_eq!(["opening", "total"].map(|class| plan.billed(class, "cost")), [5.0, 78.0]);
+    assert_eq!(plan.billed("total", "sites"), 3.0);
+    plan.what_if(json!({"tariff": ["a:b=200"]})).assert_costs(88.0);
+    with(dear, Some(&plan.geojson)).assert_costs(0.0);
+    with(["1,5,,", "1,100,,1", town, town, town], None).assert_costs(163.0);
+    with(["1,5,1,", "1,100,2,", town, town, town], None).assert_costs(176.0);
+}
