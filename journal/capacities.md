@@ -19,6 +19,19 @@ With capacities a set of vertices no longer determines a plan, no reduction is s
 | Crossover | Most runs take a few neighbouring exchanges. Sets of trees that share no vertex with the other plan's are swapped freely |
 | Search | It branches on candidates, and then on "this exchange serves this vertex". An exchange that a code names gets its own copy of the graph. That is complete, but proves only hamlets. A map of over 1,000 sites whose capacity binds stays with the heuristics |
 
+## What it reaches
+
+These are single runs of `solve` on three cores that a build shared, with the profile `quick`. Exchanges were placed by k-means, and have equal capacities. The target is 0.2% in 120 s on 32 cores, where nothing has been timed.
+
+| Map | Gap |
+|---|---|
+| Prince Edward Island, 19 exchanges, a fifth to spare. The placing that was tuned on, with the first build | 0.18% at 12 s, and 0.17% at 45 |
+| The same, placed afresh | **0.27% at 9 s, and 0.24% from 43 s on.** Whether the plan or the bound is at fault is not known |
+| Leipzig, 26, placed afresh | A plan at 3 s, 0.27% at 34 s, and 0.18% at 69 s, in 1.1 GB |
+| Lauf, 12 candidates at 100,000 for 2,500 premises each. Three open | 0.10% at 12 s |
+| Lauf, 4 exchanges with none to spare | 0.39% at 20 s |
+| Lauf with revenues, and room for three quarters | 0.32% at 20 s |
+
 ## What was tried
 
 These are six runs of the annealing alone, from the plain optimum, with a fifth to spare. They are in per cent above that optimum.

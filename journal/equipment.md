@@ -41,6 +41,6 @@ These were reasoned through, and not built.
 | Leipzig, 77,381 premises and 26 exchanges. Seconds | 1.5, 1.3, 1.5 | 1.8, 2.0, 2.1 | About 0.5 s, for 425 cabinets |
 | A million invented premises, 462 exchanges. Processor seconds | 42, 38 | 47, 53 | 5 to 14, and under 100 MB |
 
-Ten million were not run. One tree takes one thread, so a country with one exchange would not gain from more.
+A later build took 36 and 48 processor seconds for the million, so ten would add about 120 over all threads. Ten million were not run. One tree takes one thread, so a country with one exchange would not gain from more.
 
 In that plan of Leipzig, 613 private ways are dug, with 63 km. The busiest has 2,605 premises beyond it.

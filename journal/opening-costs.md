@@ -42,5 +42,7 @@ With a reach, a drop is cut where it passes other sites. Those vertices are *yar
 ## What it does not do
 
 - With a longest route the plan is poor, since annealing seldom opens another exchange: Lauf with 12 candidates at 2.5 km is 0.67% open after 30 s on one thread. It was 2.4% until [the LP had a cut round the roots](longest-route.md#the-search-and-exchanges-that-cost-something).
+- **Exactness has cost speed.** Each set of surcharges is a solve of its own. On three shared cores Lauf with 12 candidates at 3,000 was proved in 8 s, with 3 nodes. 100,000 invented premises with 102 candidates were 0.017% open after 100 s and five solves.
+  With one drop each, a like map was within 0.001% at 70 s. There a way through a plot saves far more than the first surcharge, which grows fourfold in each solve. To start it at the gap was written, and not measured.
 - The plain solver runs within one machine's presolve, so a fleet shares only the branches.
 - It is refused with `protect`, where a gate's edge would pass for a trench. Between towns it needs no rule, since cable may pass any town.

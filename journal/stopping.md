@@ -44,3 +44,18 @@ The suite runs 30 graphs of 60,000 edges, which shows only a gross fault: with `
 To look for a quadratic loop, run it with `GRIDWISE_TEST_EDGES=600000 GRIDWISE_TEST_SEEDS=0..400`.
 
 `estimate` [heeds a limit too](bugs/an-estimate-never-ended.md), and a signal ends it at once. A huge run [stops ahead of its limit](bugs/a-huge-file-ends-late.md), but is [late after a signal](bugs/a-signal-ends-a-huge-run-late.md). A cover of 50,000 terminals is still at its root after 50 s, with a gap of 4%, and stops within 0.3 s.
+
+## Rules, wide reaches and countries
+
+A peer with one thread was sent a cancel after two or three waits of 2 to 40 s, on a machine whose load reached 260. These are the most processor seconds that it spent after one.
+
+| Map | Seconds |
+|---|---|
+| Lauf with a reach of 250 m, and 6 million edges | 1.7 |
+| 100,000 premises with a reach, and with a longest route | 0.7 and 0.5 |
+| 6,000 towns, a tenth protected | 0.9 |
+| Leipzig with capacities | 1.9 |
+| A million premises with a longest route | 2.4 |
+| A million with no rule | 5.3, if it came 4 s after the submission. Later 0.7 |
+
+The cancels of the million took up to 15 s to be acknowledged, with the peer nearly idle. The shared disk is the likely cause, and that was not shown. Ten million were not tried.
