@@ -52,6 +52,25 @@ From 40,000 premises on, the place that the cuts left had 50,000 to 130,000 rows
 | A check that runs beside the race waits far less, and a gap is news down to 0.01% | Not measured by itself. On two threads the shown bound had lagged by four rounds and more |
 | A large map whose sites have dozens of drops gets its LP first. Along nearly free ducts, a test by distances has a witness of hundreds of vertices, and 380,000 of those took one thread 7 s | `ducts` of 100,000 premises reaches 0.1% in 17 s for 27, and is proved in 26 for 28 |
 
+## Where it stands
+
+Single runs of 2c7f345b, verified, on four threads of a busy machine. *Before* is 898ca383 on one thread.
+
+| Seconds | A checked 5% | The proof | Before |
+|---|---|---|---|
+| `area-18000`, and the same with prizes on junctions | | 8.8 and 25 | 25 |
+| `area-31000` | | 11.4 | 40 |
+| 100,000 invented premises: `scorched` | 4.4 | 17.3 | 42 |
+| `footprint` | 4.1 | 17.0 | 57 |
+| `ducts` | 3.4 | 14.3 | 33 |
+| `passed`, which has a reach | 6.5 | 26.6 | 70 |
+
+The two forms of `area-18000` had the same kernel [when last compared](large-areas.md), so we take their difference for luck. That was not looked into.
+On one thread `area-31000` took 16 s, and areas of 17,307, 22,904 and 40,795 premises 12, 41 and 43. All three had been open after 40 s, as had one of 15,490, which then still was, by 0.6.
+One of 92,840 showed 0.1% after 11 s on four threads, and 0.01% after 30. On one thread it had had 0.2% after 40 s.
+
+Against 0.5, samples of five suites took 0.96 (`fibre`), 1.00 (`pace`), 1.04 (`classic`), 0.96 (`tariffs`) and 1.02 (`branching`) of the time. `G105` took 2.4 s for 2.8. No technique was ablated on those.
+
 ## What lost
 
 None of these was committed.
