@@ -41,6 +41,8 @@ Towns with drops were level by that measure. Sixteen plain graphs were level in 
 
 The last four are from a regression over 98 solves with 15 settings drawn at random. Its standard error was 6%, so only the first is sure.
 
+**A mistake.** At first regions skipped the support too. Their disputes are tiny by then, and it finds what patches miss: `leipzig-reach50` went from 31 s to 42, half of that for this reason. So only a large window now does.
+
 ## What lost
 
 9338c218 has those that are marked.

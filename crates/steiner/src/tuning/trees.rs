@@ -100,7 +100,8 @@ pub(crate) const PATCH_FAR_TOLERANCE: f64 = 0.7;
 pub(crate) const PATCH_MOST_STREETS: usize = 600;
 /// For each edge of its graph. That pays for a root and a few dives.
 pub(crate) const PATCH_WORK_PER_EDGE: u64 = 10_000;
-/// In an endgame, one in so many passes that miss is followed by a search of all windows as one graph.
+/// In an endgame with a window of so many edges, one in so many passes that miss is followed by a search of all as one graph.
+pub(crate) const PATCH_WIDE_EDGES: usize = 2000;
 pub(crate) const PATCH_MISSES_PER_SUPPORT: u32 = 4;
 /// That may still gain in a city. In a region that took a third of the time, and gained nothing.
 pub(crate) const SUPPORT_MOST_WORK_AFTER_PATCHES: u64 = 500_000_000;

@@ -17,10 +17,7 @@ use crate::graph::Graph;
 use crate::lp::{CutLp, Rivals};
 use crate::nested::NewSolver;
 use crate::share::Background;
-use crate::tuning::{
-    ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, PATCH_MISSES_PER_SUPPORT, ROUNDING_LONGEST_WAIT,
-    ROUNDING_WAIT_SHARE,
-};
+use crate::tuning::{ENDGAME_PATCHED_SHARE, ERRAND_MOST_THREADS, ROUNDING_LONGEST_WAIT, ROUNDING_WAIT_SHARE};
 use crate::{Settings, tasks};
 use dive::Dive;
 use errand::{Errand, Sent};
@@ -158,7 +155,7 @@ impl Rounding {
         }
         if rivals.all.has_long_chains() {
             self.patches.heuristic.run(input, held, effort);
-            if self.patches.heuristic.misses % PATCH_MISSES_PER_SUPPORT != PATCH_MISSES_PER_SUPPORT - 1 {
+            if !self.patches.heuristic.want_support() {
                 return;
             }
         }

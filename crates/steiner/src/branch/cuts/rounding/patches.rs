@@ -11,8 +11,9 @@ use crate::heuristic::Tree;
 use crate::lp::{CutLp, Extent, Window};
 use crate::share::{self, lock};
 use crate::tuning::{
-    PATCH_FAR_TOLERANCE, PATCH_FINER_TOLERANCE, PATCH_MOST_STREETS, PATCH_SHORTFALLS, PATCH_TOLERANCES,
-    PATCH_WORK_PER_EDGE, REACH_REGION_SIZE, WORK_PER_VISIT,
+    PATCH_FAR_TOLERANCE, PATCH_FINER_TOLERANCE, PATCH_MISSES_PER_SUPPORT, PATCH_MOST_STREETS,
+    PATCH_SHORTFALLS, PATCH_TOLERANCES, PATCH_WIDE_EDGES, PATCH_WORK_PER_EDGE, REACH_REGION_SIZE,
+    WORK_PER_VISIT,
 };
 use crate::{Assurance, Settings, Technique};
 use search::Cost;
@@ -25,13 +26,20 @@ pub(super) struct Patches {
     /// The LP's work until the next pass.
     pause: u64,
     /// The passes in a row that gained nothing.
-    pub misses: u32,
+    misses: u32,
+    /// Whether the last had a large window.
+    was_wide: bool,
     passes: u64,
 }
 
 impl Patches {
     pub fn new(settings: Settings) -> Self {
-        Self { settings, pause: 0, misses: 0, passes: 0 }
+        Self { settings, pause: 0, misses: 0, was_wide: false, passes: 0 }
+    }
+
+    /// Whether all windows of the last pass should now be searched as one graph. In a city that costs as much again.
+    pub fn want_support(&self) -> bool {
+        !self.was_wide || (self.misses + 1).is_multiple_of(PATCH_MISSES_PER_SUPPORT)
     }
 
     pub fn fill_all_threads(relaxation: &CutLp) -> bool {
@@ -72,6 +80,7 @@ impl Heuristic for Patches {
         let share = if self.misses % 2 == 1 { PATCH_FINER_TOLERANCE } else { 1.0 };
         let (first, near) =
             (best.cost, windows(&best, share * PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]));
+        self.was_wide = near.iter().any(|window| window.own.len() > PATCH_WIDE_EDGES);
         let best = self.patch(input, best, near, effort);
         // The tree may cross a river at one end of the town, and the LP at the other.
         let far = windows(&best, PATCH_FAR_TOLERANCE).into_iter().reduce(Window::join);
