@@ -9,7 +9,7 @@ Figures are processor seconds of single runs on a busy machine, verified.
 `wayleaves` has 6,000 plain terminals on 570,000 edges. Its towns hang from cheap mains, so its full components are too large to be listed, and it needs the cut LP.
 [Sweeps](sweeps.md) were only for sites, so it got 12 s of deeper extensions, and then gradient steps on 24 million nonzeros.
 
-Nothing in the sweeps needed sites. A large, sparse graph with 2,000 terminals or more is now swept, and its LP is tried just after the virtual edges. `wayleaves` is **proved in 48 s**.
+Nothing in the sweeps needed sites. A large, sparse graph with 2,000 terminals or more is now swept, and its LP is tried just after the virtual edges. `wayleaves` was **proved in 48 and 51 s**, with two sets of constants close to the last. With those, on a busier machine, it was still open after 67.
 `backbone`, `prairie` and `tender`, which the virtual edges prove, never begin the LP.
 
 ## The clock

@@ -41,7 +41,7 @@ Towns with drops were level by that measure. Sixteen plain graphs were level in 
 
 The last four are from a regression over 98 solves with 15 settings drawn at random. Its standard error was 6%, so only the first is sure.
 
-**A mistake.** At first regions skipped the support too. Their disputes are tiny by then, and it finds what patches miss: `leipzig-reach50` went from 31 s to 42, half of that for this reason. So only a large window now does.
+**A mistake.** At first regions skipped the support too. Their disputes are tiny by then, and it finds what patches miss: `leipzig-reach50` went from 31 s to 42, half of that for this reason. So only a large window now does, and its counted work is back at 14.3 billion, for 14.0 before.
 
 ## What lost
 
