@@ -10,6 +10,7 @@ Figures are processor seconds of single runs on a busy machine, verified.
 [Sweeps](sweeps.md) were only for sites, so it got 12 s of deeper extensions, and then gradient steps on 24 million nonzeros.
 
 Nothing in the sweeps needed sites. A large, sparse graph with 2,000 terminals or more is now swept, and its LP is tried just after the virtual edges. `wayleaves` was **proved in 48 and 51 s**, with two sets of constants close to the last. With those, on a busier machine, it was still open after 67.
+There its root gave way to the reductions at a gap of 311, just short of the endgame. The 44,000 edges that were left are too few to count as a plain mesh, and got gradient steps from nothing. They should be swept too.
 `backbone`, `prairie` and `tender`, which the virtual edges prove, never begin the LP.
 
 ## The clock
