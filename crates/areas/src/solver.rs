@@ -58,6 +58,10 @@ impl Solver {
         Ok(Some(Self { subproblem, instance, run, archive, age: began.elapsed() }))
     }
 
+    pub fn nodes(&self) -> u64 {
+        self.run.view().nodes
+    }
+
     pub fn sites(&self) -> usize {
         self.subproblem.site_count()
     }

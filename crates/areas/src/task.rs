@@ -76,7 +76,7 @@ pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Ou
     let solved = solver.report(hint.start, interrupted)?;
     if hint.kept_sites > 0 {
         let (sites, gap) = (solver.sites(), solved.cost.saturating_sub(solved.bound));
-        tracing::debug!(sites, attempt, is_warm, threads, gap, ?limit, took = ?began.elapsed(), "attempted");
+        tracing::debug!(sites, nodes = solver.nodes(), attempt, is_warm, threads, gap, ?limit, took = ?began.elapsed(), "attempted");
         if gap > 0 {
             berth.keep(settings, solver, hint.kept_sites);
         }
