@@ -58,6 +58,8 @@ Read these five first:
 | [holding-now](holding-now.md) | One rule for what a disk holds now, and which answers wait for two copies |
 | [witnesses](witnesses.md) | Telling a restart from a restore, and what damage to each kind of file costs |
 | [heirs](heirs.md) | Telling a restart from a snapshot |
+| [one-table-for-the-seal](one-table-for-the-seal.md) | Whose word will do after a blackout, as one table, and what the model found |
+| [less-for-old-programs](less-for-old-programs.md) | Code that only old programs needed, and a shorter manual |
 
 | The solver | |
 |---|---|
@@ -119,23 +121,30 @@ Read these five first:
 | [finding-trees](finding-trees.md) | Weights on the terminals, rounding and dives, and how much work they get |
 | [large-costs](large-costs.md) | Only a tree has to fit in 60 bits, and rounding is down and never unsaid |
 | [odd-shapes](odd-shapes.md) | Hubs, remote terminals and deep searches: what broke, and what is still slow |
+| [allocator](allocator.md) | A solver's memory comes from mimalloc |
+| [supple-steps](supple-steps.md) | A run of the LP's steps ends in short dual ones |
+| [mesh-clock](mesh-clock.md) | A mesh's clock waits for its gap, and plain meshes are swept too |
+| [fusion](fusion.md) | The best of many trees, place by place, by a minimum cut |
+| [stronger-halves](stronger-halves.md) | Closing a dense area |
 | [paused-roots](paused-roots.md) | A draft carries the root itself: its LP, its sweeps and its endgame |
 
 | Countries and rules | |
 |---|---|
 | [areas](areas.md) | A map is divided at the watershed of its exchanges, and why one area for each was slow |
 | [towns-as-areas](towns-as-areas.md) | A town's exchanges share an area, and the areas are solved first |
+| [areas-without-rounds](areas-without-rounds.md) | Each area goes at its own pace, its solver only pauses, and a hard one keeps its border |
 | [large-areas](large-areas.md) | The endgame shows its bound, and a dispute that is too hard as a whole is patched window by window |
 | [streets](streets.md) | A town with drops: the LP, its flows and a local search take each street whole |
 | [wide-reaches](wide-reaches.md) | Sites that list their insides are trimmed, and a plan with no exchange is rooted, before all else |
 | [deputy](deputy.md) | A deputy for a large job's planner |
 | [block-store](block-store.md) | One transfer, a store for outputs, and a file in pieces |
 | [large-jobs](large-jobs.md) | Who holds a country, its trees as patches, and tasks of unequal size |
+| [feeding-a-fleet](feeding-a-fleet.md) | What one planner sends, where, and in which order |
 | [no-planner](no-planner.md) | The design of areas with no planner, and what it would gain |
 | [where-the-time-goes](where-the-time-goes.md) | A quarter and a country on 900 cores, beside the limits of that hardware |
 | [slow-links](slow-links.md) | What a map's tasks send between data centres |
 | [longest-route](longest-route.md) | The plain optimum first, then annealing and route cuts |
-| [districts](districts.md) | A country's longest route, as one LP that is solved district by district |
+| [districts](districts.md) | A country's longest route, solved district by district and bounded cell by cell |
 | [lengths-in-an-instance](lengths-in-an-instance.md) | How a file states lengths and limits |
 | [rings](rings.md) | Protected sites: why the first solver lost to its prototype, zero-half cuts, dives, and ducts along roads |
 | [asking-once](asking-once.md) | Published schemas are data, and any other column of kinds is asked about |
@@ -143,6 +152,9 @@ Read these five first:
 | [a-countrys-files](a-countrys-files.md) | Ten million premises in and out: the instance in pieces, plans by districts, and where the time goes |
 | [equipment](equipment.md) | Cabinets, splitters and cables, by a dynamic program on the tree |
 | [opening-costs](opening-costs.md) | An exchange that costs something to open |
+| [capacities](capacities.md) | Exchanges with a capacity, bounded by the plain solver |
+| [repricing](repricing.md) | Other prices without an import |
+| [drawing-a-country](drawing-a-country.md) | The page fetches only what is in view |
 | [writing-a-geopackage](writing-a-geopackage.md) | A writer that streams |
 | [drops-and-buildings](drops-and-buildings.md) | Drops that keep out of other buildings |
 

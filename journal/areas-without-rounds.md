@@ -78,3 +78,13 @@ The capital's core is the exception to cheap borders. Four areas of 100,000 to 1
 Their areas have 200,000 sites, and each new price sends the false entry to the next idle road, which takes a whole solve to find. With a reach, a million had 0.064% after 370.
 
 We tried first attempts of a third of the time, so that such moves would show sooner. Areas then began again before they had any bound, up to four times, and both kinds were slower.
+
+## What stands in the way
+
+| | Measured |
+|---|---|
+| Threads | One thread brings the million to 0.01% in 413 s and 2.5 GB, on a busy machine. So 32 gain nine times, where the aim is 20. From 30 s on only the dense areas are left |
+| A proof | 300,000 premises had 0.001% after 77 s on three threads. A conflict then merged two dense areas into one of 75,000 sites, which stood at 0.003% of its own cost for over 100 s |
+| Real regions | Divided by force, Prince Edward Island, Leipzig, Utrecht and its province take 1.6, 1.4, 2.2 and 1.8 times the whole solve's work, where it was 2.4 to 4. A loss of 0.003% has their largest area solved twice. So they stay whole |
+| A variant | It begins from its original's plan, but with no areas, prices or receipts. Those would have to be carried through the numbering of another file |
+| The planner, for each million premises | The checker reads for 2.6 s. An offer takes 0.5 s, a check 0.1 to 0.5, and taking all areas' plans 1.3. It no longer waits for that reading |

@@ -1,5 +1,7 @@
 # Towns as areas
 
+Its rounds were superseded by [areas without rounds](areas-without-rounds.md).
+
 **Problem.** [The first design of areas](areas.md) took 2,400 processor seconds to bring a million premises within 0.05%, which was twice the whole solve's work. On 900 cores it left [91% of the threads idle](where-the-time-goes.md).
 We had meant to split the large areas, since a round waited for them.
 
