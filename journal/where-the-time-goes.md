@@ -1,6 +1,6 @@
 # Where the time goes
 
-Two runs on 900 cores, each with its limit, its phases and its tail. [What stands in the way](#what-stands-in-the-way) is at the end.
+Three runs on 900 cores, each with its limit, its phases and its tail. [What stands in the way](#what-stands-in-the-way) is at the end.
 
 **The questions.** On 32 cores the quarter's 40 jobs share four machines' worth of cores with the client and the links, and a country has one machine's memory. So only separate machines can say:
 
@@ -182,6 +182,33 @@ The limit is the links' again: 31 s for the 392 MB of ten million, and 6.3 s for
 - **The planner lost power at 208 s.** Its deputy claimed the job 1.5 s later, and 2,400 tasks began in the next 15 s, which is about the number of areas. The round had not ended 85 s later.
   Two more machines began to presolve, in 16 and 20 GB, and one peer ran short of memory and restarted its workers.
 - Half of the machines peaked under 0.9 GB, counting the quarters before.
+
+## The third run
+
+**The questions.** Tasks are now [paced by their links](feeding-a-fleet.md), and both planners have been rewritten. What do ten million premises take on 900 cores, with and without a longest route, from the files to the plan, while machines die? And what do they wait for?
+
+### First, on 12 and 18 machines
+
+These were to find faults, in 52 core-hours. The links and machines were as above, and the country had been used for tuning. Each row is one run, in seconds from `submit`.
+
+| Build | Request | Checked | Acknowledged | Gaps | Fault |
+|---|---|---|---|---|---|
+| Rounds of areas, with tasks paced | No rule | 23 | 88 | 0.19% at 180, 0.14% at 222 | The planner lost power at 137 s. No task ran again |
+| The same | 20 km | 54 | 106, with some pieces there already | None | The planner ran short of memory in its first pass, at 23 GB |
+| 76965f22, with the file on two links | 20 km | 41 | 89 | 1.3% at 108, 0.55% at 132, 0.35% at 204, 0.307% at 352 | The planner's whole site was killed at 219 s |
+| 5aec6820, with the same | No rule | 19 | **56** | 0.12% at 140, 0.053% at 218, 0.030% at 282 | The planner lost power at 171 s |
+
+- **A site's death cost about 90 s.** It was noticed in 2.4 s, and no read was refused. The successor posted its first task after 49 s, of which the parse is 33, and then repeated one pass. That is within promise 5's minute, and under half of the job's time.
+- **Beside a country,** 124 small jobs were each proved within 0.5 s, and `status` took 0.27 s, or 0.7 at the slowest. A slow one is the first after a new tree. The targets are 1 and 0.3.
+- **2,000 uneven maps,** of 60 to 6,000 towns, were all proved 28 s after one `submit`. That is about 160 core-seconds of work, so the fleet was nearly idle. One peer takes them in at 72 a second.
+
+They showed three faults, which were mended before the run at full size.
+
+| Fault | Seen | Mend |
+|---|---|---|
+| Short tasks were queued behind wide ones | Windows of 2 s took 9 to 11 | A helper's queue counts only the threads that no wide task has |
+| A deputy waited for 113 s within its first step, for outputs that had gone with the first bookmark | Its takeover cost 26 s | It starts again from that bookmark |
+| What a parse had filled was counted twice, as promised and as held | A new deputy stopped its workers at 10 GB of 23, and refused a small job | The promise shrinks as the process grows. This may have been the second run's shortage too |
 
 ## What stands in the way
 
