@@ -210,12 +210,45 @@ They showed three faults, which were mended before the run at full size.
 | A deputy waited for 113 s within its first step, for outputs that had gone with the first bookmark | Its takeover cost 26 s | It starts again from that bookmark |
 | What a parse had filled was counted twice, as promised and as held | A new deputy stopped its workers at 10 GB of 23, and refused a small job | The promise shrinks as the process grows. This may have been the second run's shortage too |
 
+### At full size
+
+The machines and links are those of the other runs, and the seeds are fresh. About every 20 s a random machine of the planner's site lost power and its disk. The client had eight cores. **Each figure is one run,** and no plan went through `check`.
+
+**With no route over 20 km, ten million premises took 461 s from the files to the GeoPackage, at 0.3%. The target is 600.** That is the sum of three stages that were timed apart, because the client hung (below). The build is 5d36e515.
+
+| Stage | Seconds | |
+|---|---|---|
+| `import` | 118 | On the client |
+| From `submit` to the job's end at 0.3% | 201 | Checked at 46 s. Passes ended at 86, 105 and 120 s, where the planner lost power and its disk. No deputy took over, so a gateway parsed the file, and repeated a pass from 162 s |
+| `result --gpkg` | 142 | With the download and the parse, which `--wait` would have done meanwhile. It wrote 5.8 GB |
+
+**With no rule they were 0.026% open after five minutes. The target of 0.01% is missed.** The second run had 8.8%. The build is 3a60478e.
+
+| Seconds from `submit` | |
+|---|---|
+| 21, 36 | Checked, and a first plan |
+| 97 | The first areas are posted, after a minute of rehearsals in which the fleet is mostly idle |
+| **107** | Acknowledged |
+| 125 | The deputy takes over from a live planner. The planned power cut, at 173 s, so hit an ordinary helper |
+| 168, 206, 291, 317 | 0.044%, 0.038%, 0.026% and 0.024%, where it stayed until its limit at 352 s |
+
+From then on 36 areas were open, and they held a quarter of the gap. Planners peaked at 14 to 17 GB. `status` took 0.30 s, and 1.8 at the slowest, and none of 184 was refused.
+
+**Two quarters took 15.0 and 16.7 s,** with a power cut about every 10 s. The target is 10. They were acknowledged after 9.4 and 8.6 s, and 36 maps were proved by 9.4 and 8.5. The last was `drops-demanding` both times, in 13.0 and 14.7 s of its own.
+
+| Fault | Seen | State |
+|---|---|---|
+| [A large site kept the file from its gateway](bugs/a-large-site-kept-a-file-from-its-gateway.md) | The file began to cross about 50 s late, in both runs. Eighteen machines had not shown it | Open. It shows in the simulator |
+| [`submit` waited for a machine that had lost power](bugs/submit-waited-for-a-machine-that-had-rebooted.md) | It never returned, though the job ended | Mended by reading, and not tried |
+| A deputy took over from a live planner | The planner's protocol thread ran up to a second late, amid 1,700 short tasks and a new tree. The rehearsal in hand was repeated | Not mended, and not traced further |
+
 ## What stands in the way
 
 | Of | What | The measurement |
 |---|---|---|
-| A quarter in 10 s | One LP cannot leave its machine, [since its steps must meet](root-threads.md) | `drops-demanding` takes 50 to 65 core-seconds on these machines. That is 6 to 8 s on eight cores with nothing serial, and it begins at 1.6 to 3.6 s. It needs less work, more than it needs more sharing |
-| | Luck on maps with a reach | One map takes 5.7 to 11.9 s by its seed. Its standby begins 5 s late or more, and never won |
-| Its acknowledgement in 7 s | The client's check comes first, and then the links are full | Nothing leaves for 0.7 to 1.3 s. Then 57 MB or so leave for the 47 of the files, at 90 Mbit/s |
-| A country in 5 minutes | The longest area of a round, and a bound that waits for it | Tasks of 46 and 83 s, beside 80 to 92% of the threads with no work |
-| Its acknowledgement | The links carry three copies' worth before it | 158 s, for a limit of 31 |
+| A quarter in 10 s | One LP cannot leave its machine, [since its steps must meet](root-threads.md) | `drops-demanding` takes 13 to 15 s on eight cores, and begins at 2 s |
+| Its acknowledgement in 7 s | The client's check comes first, and then the links are full | 8.6 and 9.4 s |
+| A country at 0.01% in 5 minutes | The planner's own steps on eight cores, and then a few dozen hard areas | 97 s pass before the first area. Eighteen machines had 0.030% at 282 s on another country, so 93 more buy little |
+| A country with a longest route | Steps on one machine: the import, the parse and the drawing | 306 of the 461 s. A pass takes 15 to 35 s, nearly all in one site |
+
+So [areas with no planner](no-planner.md) would not pay yet. They would spread neither the parse nor a hard area.

@@ -566,6 +566,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
+| [A large site keeps a country's file from its own gateway](a-large-site-kept-a-file-from-its-gateway.md) | Open |
 | [Beside another user's batch, a map gets only three quarters of its due of large machines](a-map-borrows-too-little-of-a-large-machine.md) | Open |
 | [A `restore` that is repeated before its first try is acknowledged makes a second job](a-repeated-restore-makes-a-second-job.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
@@ -830,6 +831,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Small peers with a large batch start their presolves again and again](small-peers-restart-their-presolves.md) | Fixed |
 | [The checker rejected a sound dual ascent, and nobody knew why](sound-ascent-was-rejected.md) | Fixed |
 | [A solve that started from its own plan ended worse than that plan](start-from-a-plan-ends-worse.md) | Fixed |
+| [`submit` waited for a machine that had lost power and come back](submit-waited-for-a-machine-that-had-rebooted.md) | Fixed |
 | [Tasks crowded a country's file off the slow links](tasks-crowded-a-file-off-its-links.md) | Fixed |
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |
 | [Tests paused a peer, and went on before it had stopped](tests-signal-a-peer-and-do-not-wait.md) | Fixed |

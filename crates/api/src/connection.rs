@@ -15,6 +15,7 @@ use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
+use socket2::{SockRef, TcpKeepalive};
 use std::collections::HashSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -29,6 +30,8 @@ use tokio_rustls::TlsConnector;
 /// Well under the time after which a peer closes an idle connection.
 const KEEP_IDLE: Duration = Duration::from_secs(5);
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// A machine that has lost power and is back answers probes, and ends an old connection only if something is sent on that.
+const ASK_IF_OPEN_AFTER: Duration = Duration::from_secs(5);
 
 /// One keeps the line full while the other waits for its acknowledgement.
 const UPLOADS_ON_A_SLOW_LINE: usize = 2;
@@ -257,6 +260,8 @@ impl Connections {
     async fn shake_hands(&self, peer: &str) -> Result<Connection, Error> {
         let socket = TcpStream::connect(peer).await.map_err(unreachable)?;
         socket.set_nodelay(true).map_err(unreachable)?;
+        let keepalive = TcpKeepalive::new().with_time(ASK_IF_OPEN_AFTER);
+        SockRef::from(&socket).set_tcp_keepalive(&keepalive).map_err(unreachable)?;
         let name = ServerName::try_from(SERVER_NAME).map_err(unreachable)?;
         let stream = self.tls.connect(name, socket).await.map_err(|error| {
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {

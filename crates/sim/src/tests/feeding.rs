@@ -54,6 +54,19 @@ fn a_file_crosses_as_soon_beside_its_tasks_as_alone() {
 }
 
 #[test]
+fn a_large_site_does_not_keep_a_file_from_its_own_gateway() {
+    let subject = Subject::synthetic(tiles(4), 1, 0).with_ballast(12 << 20);
+    let mut fleet = Stage { needs: LARGE, ..Stage::new(3, 30, Duration::from_secs(10), vec![subject]) };
+    // One copy leaves a machine in a second.
+    fleet.world.network.machine_mbit = 100.try_into().ok();
+    fleet.submit(fleet.ranked[29], 0..1);
+    let (seconds, _) = fleet.until(Stage::has_acknowledged);
+    known::fails("a-large-site-kept-a-file-from-its-gateway", "it took", || {
+        assert!(seconds < 5.0, "it took {seconds} s")
+    });
+}
+
+#[test]
 fn other_sites_take_no_more_tasks_than_their_links_can_bring_in_time() {
     // The 48 threads that help at home would take 7 s, the planner takes 3 more, and a link brings 7 tasks a second.
     let tree = Synthetic { input_bytes: 800_000, ..tiles(336) };
