@@ -118,4 +118,4 @@ No part is left that would give a factor by itself. These might together:
 The import lists the whole inside of each site within *twice* the reach of an exchange, which is 2,051 sites of 5,523. Only 782 are within the reach.
 
 We tried listing only the first vertices of cable from each exchange, since any other way inside crosses the rim. With that, `a_plan_that_is_given_back_costs_only_its_rent` failed on one town, at 99.06 for 0.
-The cause was not found, and the change was dropped untimed. Existing cable may cross a circle where it has no rim point.
+The change was dropped untimed. [The cause was found later](wide-reaches.md#the-import-now-lists-only-the-ways-in).

@@ -25,7 +25,7 @@ The checker has no new rule. It keeps each vertex's streets for as long as trims
 
 ## The import now lists only the ways in
 
-With an exchange every plan starts outside the site's own edges, so the import does the solver's trim itself, for each inside of over 100 vertices (`maps/model/insides.rs`).
+With an exchange every plan starts outside the site's own edges, so the import does the solver's trim itself (`maps/model/insides.rs`).
 It keeps the vertices that have a neighbour which does not serve the site. So it assumes nothing about rims, and the optimum cannot change.
 
 | `cabinets`, seed 11, one thread | Before | After |
@@ -33,8 +33,11 @@ It keeps the vertices that have a neighbour which does not serve the site. So it
 | The solve | 12.7 s, in 2.4 GB | 2.8 s, in 0.13 GB |
 | The import's peak | 587 MB | 114 MB |
 
-[An earlier try](streets.md#insides-beside-an-exchange) failed a test, and so did this one while it trimmed every inside. The cause is a tie. Where existing cable ends at the exchange's own point, that end serves a site for nothing, and the plan then draws no cable.
-Given back, such a plan lacks what served the site, and the next quarter digs for it. A whole inside has the same tie, and the test's seeds happen to break it the other way. **That is not mended.**
+[An earlier try](streets.md#insides-beside-an-exchange) failed a test, at 99.06 for 0, and so did this one at first. Where existing cable lies at an exchange's own point, that spot serves a site with nothing drawn.
+Given back, such a plan lacks what served the site, and the next quarter digs for it. We took that for one tie, and dodged it by trimming only insides of over 100 vertices (8a2a8031). It was two faults:
+
+- **Free cable** needed the trim. A plan's routes already prefer a spot one step further (`plan/routing.rs`), and the trim had taken that spot away. Now a vertex at an exchange's point does not count as serving, so its neighbours are listed too. The threshold is gone. The table above was not measured again.
+- **Rented duct** does not, since that step is not free. [It is open](bugs/a-plan-forgets-duct-tapped-at-an-exchange.md).
 
 ## What is left
 

@@ -19,8 +19,6 @@ use std::sync::OnceLock;
 use steiner::format::Amount;
 
 const BYTES_PER_EDGE: usize = 200;
-/// Beside an exchange, a larger inside lists only its ways in. The solver would trim it to those (journal/wide-reaches.md).
-const MOST_LISTED: usize = 100;
 /// A plan is tried from so many sites.
 const STARTS: usize = 5;
 /// For distances and sums that are not exact.
@@ -50,6 +48,8 @@ fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Impor
     let map = Map::new(draft, reach);
     let trunk = LazyCell::new(|| trunk(draft, &tips::all(draft)));
     let (mut added, is_rooted) = (Vec::new(), draft.those(&Demand::Root).next().is_some());
+    let exchanges = draft.those(&Demand::Root).filter_map(|root| draft.positions[root]);
+    let exchanges = HashSet::from_iter(exchanges.map(earth::key));
     // A drop is forced by being its site's only edge.
     let held = HashSet::<usize>::from_iter(draft.legend.iter().filter_map(|entry| match *entry {
         Entry::Forced(edge, stub) if edge == stub => Some(draft.edges.get(edge.checked_sub(1)?)?.ends[0]),
@@ -66,8 +66,8 @@ fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Impor
         let mut inside = trunk.around(map.at(site), reach).map_err(|crowded| crowded.by_reach(reach))?;
         inside.retain(|vertex| !known.contains(vertex) && plane.metres(map.at(*vertex)) <= reach);
         inside.sort_unstable();
-        if is_rooted && inside.len() > MOST_LISTED {
-            inside = map.ways_in(site, &inside);
+        if is_rooted {
+            inside = map.ways_in(site, &inside, |vertex| exchanges.contains(&earth::key(map.at(vertex))));
         }
         budget.spend(BYTES_PER_EDGE * inside.len())?;
         added.extend(inside.into_iter().map(|vertex| [site, vertex]));
@@ -139,9 +139,16 @@ impl<'a> Map<'a> {
     }
 
     /// Those of the sorted vertices `inside` that cable can come to from where it does not yet serve the site.
-    fn ways_in(&self, site: usize, inside: &[usize]) -> Vec<usize> {
+    /// At an exchange's own point there is no cable to show, so a plan must be able to go a step further.
+    fn ways_in(
+        &self,
+        site: usize,
+        inside: &[usize],
+        is_at_an_exchange: impl Fn(usize) -> bool,
+    ) -> Vec<usize> {
         let rim = self.neighbours(site).iter().filter(|next| next.1 == 0).map(|next| next.0);
-        let serving = HashSet::<usize>::from_iter(rim.chain(inside.iter().copied()));
+        let serving = rim.chain(inside.iter().copied()).filter(|&vertex| !is_at_an_exchange(vertex));
+        let serving = HashSet::<usize>::from_iter(serving);
         let is_outside =
             |&(next, _): &(usize, u64)| !serving.contains(&next) && !self.draft.groups.contains(&next);
         inside.iter().copied().filter(|&vertex| self.neighbours(vertex).iter().any(is_outside)).collect()

@@ -287,6 +287,32 @@ fn rented_duct_that_a_plan_only_taps_is_not_billed_and_keeps_its_rent() {
     }
 }
 
+/// The duct passes the exchange `y`, and so serves `a`. Only `b` needs digging.
+fn assert_a_duct_at_an_exchange_is_kept(tariffs: &'static str) {
+    let exchange = point([800.0, 100.0], json!({"id": "y", "source": 1}));
+    let town = Town {
+        existing: Some(layer([line(&[[800.0, 0.0], [800.0, 150.0]], json!({}))])),
+        rules: Rules { reach: Some(30.0), ..Rules::default() },
+        ..street(tariffs, [exchange, site("a", [810.0, 110.0]), site("b", [100.0, 10.0])])
+    };
+    let first = town.plan();
+    first.assert_costs(717.2);
+    Town { more_existing: Some(first.geojson.clone()), ..town.clone() }.plan().assert_costs(0.0);
+    assert_eq!(Town { existing: Some(first.geojson), ..town }.plan().cost, 0.0, "dug again");
+}
+
+#[test]
+fn free_duct_that_is_tapped_at_an_exchange_is_kept() {
+    assert_a_duct_at_an_exchange_is_kept("class,price\n*,10");
+}
+
+#[test]
+fn rented_duct_that_is_tapped_at_an_exchange_is_kept() {
+    known::fails("a-plan-forgets-duct-tapped-at-an-exchange", "dug again", || {
+        assert_a_duct_at_an_exchange_is_kept("class,price\nexisting,2\n*,10");
+    });
+}
+
 #[test]
 fn a_customer_that_becomes_an_exchange_pays_for_no_neighbour() {
     let existing = Some(street(FEES, [site("a", [100.0, 20.0])]).plan().geopackage);
