@@ -39,6 +39,8 @@ Given back, such a plan lacks what served the site, and the next quarter digs fo
 - **Free cable** needed the trim. A plan's routes already prefer a spot one step further (`plan/routing.rs`), and the trim had taken that spot away. Now a vertex at an exchange's point does not count as serving, so its neighbours are listed too. The threshold is gone. The table above was not measured again.
 - **Rented duct** does not, since that step is not free. [It is open](bugs/a-plan-forgets-duct-tapped-at-an-exchange.md).
 
+That test then passed on seeds 0 to 1,349. On seed 2591 it fails, before this change and after it, at 666.87 for 666.09 where 0.5 is allowed. The cause was not looked for.
+
 ## What is left
 
 - Porto is 34% open at 40 s, and 17% at 90. We guessed that rooting would let the trim take most of its edges, and it took none: rooting keeps 13,900 places, and too few edges could go.
