@@ -50,7 +50,7 @@ impl Size {
     pub fn is_fine_mesh(self) -> bool {
         self.edges >= MESH_FEWEST_EDGES
             && self.vertices as f64 >= MESH_VERTICES_PER_TERMINAL * self.terminals as f64
-            && 2 * self.narrow_sites > self.terminals
+            && (2 * self.narrow_sites > self.terminals || k!("PLAIN", 0) > 0.0)
             && self.plain_share() > 0.5
     }
 

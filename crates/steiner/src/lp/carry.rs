@@ -31,7 +31,7 @@ pub(super) const NEARLY_WHOLE: f64 = 0.9;
 
 /// With a long reach the LP would save that rest on every trunk, and stay a percent short.
 pub(super) fn nearly_whole(chains: &Chains, creep: f64) -> f64 {
-    if chains.are_long() { (1.0 - SOURCE_CREEPS * creep).clamp(NEARLY_WHOLE, 0.999) } else { NEARLY_WHOLE }
+    if chains.are_long() { (1.0 - (k!("SOURCE_CREEPS", SOURCE_CREEPS) as f64) * creep).clamp(NEARLY_WHOLE, 0.999) } else { NEARLY_WHOLE }
 }
 
 fn units(share: f64) -> i32 {
@@ -75,6 +75,7 @@ pub(super) struct Flow<'a> {
     chains: &'a Chains,
     values: &'a [f64],
     creep: f64,
+    tight: &'a [f32],
     /// As [`super::tour::Tour::skims`].
     skims: bool,
     first: std::sync::Arc<[u32]>,
@@ -87,6 +88,8 @@ pub(super) struct Flow<'a> {
     /// The vertices that can still send flow to the sink, nearest first.
     reached: Vec<Vertex>,
     search: u32,
+    /// The links that the search has passed over, with their heads.
+    narrow: Vec<(u32, Vertex)>,
     /// Those of them that have excess.
     active: VecDeque<Vertex>,
     inlets: Vec<Inlet>,
@@ -106,7 +109,7 @@ pub(super) struct Flow<'a> {
 }
 
 impl<'a> Flow<'a> {
-    pub fn new(digraph: &'a Digraph, chains: &'a Chains, values: &'a [f64], creep: f64, skims: bool) -> Self {
+    pub fn new(digraph: &'a Digraph, chains: &'a Chains, values: &'a [f64], creep: f64, skims: bool, tight: &'a [f32]) -> Self {
         let (junctions, mut first, mut slots) = (&chains.junctions, vec![0], vec![0; chains.count()]);
         let ways = || junctions.vertices().flat_map(|head| junctions.links(head));
         (0..).zip(ways()).for_each(|(slot, &(_, chain))| slots[chain as usize] = slot);
@@ -115,7 +118,7 @@ impl<'a> Flow<'a> {
             .for_each(|head| first.push(first[head as usize] + junctions.links(head).len() as u32));
         let link = |&(tail, chain): &(Vertex, Chain)| {
             let arc = Some(chains.last(chain)).filter(|&arc| digraph.alive[arc as usize]);
-            let residual = arc.map_or(0, |arc| units(values[arc as usize] + creep));
+            let residual = arc.map_or(0, |arc| units(values[arc as usize] + creep * tight.get(arc as usize).map_or(1.0, |&it| f64::from(it))));
             Link { tail, arc, residual, flow: 0, twin: slots[chain as usize ^ 1] }
         };
         let size = |way: &(Vertex, Chain)| {
@@ -131,6 +134,7 @@ impl<'a> Flow<'a> {
             chains,
             values,
             creep,
+            tight,
             skims,
             first,
             slots,
@@ -139,6 +143,7 @@ impl<'a> Flow<'a> {
             states,
             reached,
             search: 0,
+            narrow: vec![],
             active,
             inlets,
             parted,
@@ -167,7 +172,7 @@ impl<'a> Flow<'a> {
         let range = if surplus.is_some() { self.range() } else { usize::MAX };
         let most = if self.skims { SKIM_CUTS_PER_SINK } else { TOUR_MOST_CUTS_PER_SINK };
         let room =
-            if self.chains.are_long() && surplus.is_none() { TOUR_MOST_ARCS_PER_GROUP } else { usize::MAX };
+            if self.chains.are_long() && surplus.is_none() { (k!("TOUR_MOST_ARCS_PER_GROUP", TOUR_MOST_ARCS_PER_GROUP) as usize) } else { usize::MAX };
         let has_room = |rows: &[Row]| rows.iter().skip(1).map(|row| row.arcs().len()).sum::<usize>() < room;
         while rows.len() < most && has_room(&rows) && self.fill(enough, range) {
             rows.push(self.cut(sink));
@@ -208,9 +213,9 @@ impl<'a> Flow<'a> {
 
     /// A chain that serves the sink is as if cut in two there, so all that could go on along it goes to the sink.
     fn open(&mut self, sink: Vertex) {
-        let Self { digraph, chains, values, creep, .. } = *self;
+        let Self { digraph, chains, values, creep, tight, .. } = *self;
         let capacity =
-            |arc: Arc| if digraph.alive[arc as usize] { units(values[arc as usize] + creep) } else { 0 };
+            |arc: Arc| if digraph.alive[arc as usize] { units(values[arc as usize] + creep * tight.get(arc as usize).map_or(1.0, |&it| f64::from(it))) } else { 0 };
         let inlets = chains.inlets(digraph, sink);
         let street = |inlet: &super::rims::Inlet| inlet.tap.and_then(|tap| chains.chain_of(tap));
         for taps in inlets.chunk_by(|a, b| street(a) == street(b)) {
@@ -422,26 +427,53 @@ impl<'a> Flow<'a> {
             }
         }
         self.work += 5 * self.inlets.len() as u64;
-        while scanned < self.reached.len() && found < wanted && self.reached.len() <= most {
-            let head = self.reached[scanned];
+        let mut wide = (k!("WIDE", 0.3) * self.missing()) as i32;
+        self.narrow.clear();
+        while found < wanted && self.reached.len() <= most {
+            let Some(&head) = self.reached.get(scanned) else {
+                if self.narrow.is_empty() || found > wide.into() {
+                    break;
+                }
+                wide /= k!("NARROWING", 4) as i32;
+                let mut narrow = std::mem::take(&mut self.narrow);
+                self.work += 3 * narrow.len() as u64;
+                narrow.retain(|&(slot, head)| {
+                    let Link { tail, residual, .. } = self.links[slot as usize];
+                    if !self.is_reached(tail) && residual >= wide {
+                        found += self.follow(slot as usize, head);
+                    }
+                    !self.is_reached(tail) && residual < wide
+                });
+                self.narrow = narrow;
+                continue;
+            };
             scanned += 1;
             self.work += 10 + 5 * self.slots(head).len() as u64;
             for slot in self.slots(head) {
                 let Link { tail, residual, .. } = self.links[slot];
                 if residual == 0 || self.is_reached(tail) {
                     continue;
-                }
-                let State { is_source, excess, .. } = self.states[tail as usize];
-                if is_source {
-                    self.push(slot, head, residual.min(WHOLE));
-                    found += i64::from(residual);
+                } else if residual < wide {
+                    self.narrow.push((slot as u32, head));
                 } else {
-                    self.reach(tail, self.states[head as usize].label + 1);
-                    found += i64::from(excess.min(residual));
+                    found += self.follow(slot, head);
                 }
             }
         }
         found > 0
+    }
+
+    /// Returns the excess that this link brings in reach.
+    #[inline]
+    fn follow(&mut self, slot: usize, head: Vertex) -> i64 {
+        let Link { tail, residual, .. } = self.links[slot];
+        let State { is_source, excess, .. } = self.states[tail as usize];
+        if is_source {
+            self.push(slot, head, residual.min(WHOLE));
+            return residual.into();
+        }
+        self.reach(tail, self.states[head as usize].label + 1);
+        excess.min(residual).into()
     }
 
     fn reach(&mut self, vertex: Vertex, label: u32) {
@@ -452,7 +484,7 @@ impl<'a> Flow<'a> {
 
     /// Pushes the excess that the search has reached to the sink, until a new search would do better than more relabels.
     fn discharge(&mut self, enough: i32) {
-        let mut relabels = (TOUR_RELABELS_PER_JUNCTION * self.reached.len() as f64).ceil() as usize;
+        let mut relabels = ((k!("TOUR_RELABELS_PER_JUNCTION", TOUR_RELABELS_PER_JUNCTION) as f64) * self.reached.len() as f64).ceil() as usize;
         self.active.clear();
         self.active
             .extend(self.reached.iter().rev().filter(|&&vertex| self.states[vertex as usize].excess > 0));

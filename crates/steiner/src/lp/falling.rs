@@ -9,24 +9,58 @@
 
 use super::matrix::{Block, LANES};
 use super::side::single;
+use std::ops::{Add, Div, Mul, Sub};
 
-type Wide = [f64; LANES];
+/// The precision of the pools.
+pub(super) trait Real:
+    Copy + Default + PartialOrd + From<f32> + Into<f64>
+    + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + Div<Output = Self>
+{
+    fn of(value: f64) -> Self;
+    /// As [`single`].
+    fn single(self) -> f32;
+}
 
-const ZEROS: Wide = [0.0; LANES];
+impl Real for f32 {
+    #[inline(always)]
+    fn of(value: f64) -> Self {
+        single(value)
+    }
+
+    #[inline(always)]
+    fn single(self) -> f32 {
+        pick(self.abs() < 1e-14, 0.0, self)
+    }
+}
+
+impl Real for f64 {
+    #[inline(always)]
+    fn of(value: f64) -> Self {
+        value
+    }
+
+    #[inline(always)]
+    fn single(self) -> f32 {
+        single(self)
+    }
+}
 
 /// Those of one shard. Its lines run through the bundles, a block for each place along their chains.
 #[derive(Default)]
-pub(super) struct Falling {
+pub(super) struct Falling<R> {
     /// How many blocks each bundle has.
     lengths: Vec<u32>,
-    members: Vec<Members>,
+    members: Vec<Members<R>>,
     /// Both relative to the anchor. The second is the last step's point before it was reflected.
     current: Vec<Block>,
     projected: Vec<Block>,
-    thin: f64,
+    /// That of the step which was to be the last.
+    result: Vec<Block>,
+    origin: Vec<Block>,
+    thin: R,
     /// These only keep their memory.
-    sums: Vec<Sums>,
-    pools: Vec<Pool>,
+    sums: Vec<Sums<R>>,
+    pools: Vec<Pool<R>>,
 }
 
 pub(super) struct Member {
@@ -41,45 +75,45 @@ pub(super) struct Member {
 /// A lane past its chain's end has no weight, and follows the last pool.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(64))] // A load that straddles two cache lines counts double.
-struct Members {
-    anchor: Wide,
+struct Members<R> {
+    anchor: [R; LANES],
     /// At the anchor. A pool's pulls are large and nearly cancel, so single precision would not do.
-    pull: Wide,
+    pull: [R; LANES],
     /// Negated for the first of each pool.
     weight: Block,
     discount: Block,
 }
 
-impl Members {
+impl<R: Real> Members<R> {
     #[inline(always)]
-    fn weight(&self, lane: usize) -> f64 {
-        f64::from(self.weight[lane]).abs()
+    fn weight(&self, lane: usize) -> R {
+        self.weight[lane].abs().into()
     }
 }
 
 /// A block's own pulls, and the totals of its pools up to it.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-struct Sums {
-    own: Wide,
-    pull: Wide,
-    weight: Wide,
-    discount: Wide,
+struct Sums<R> {
+    own: [R; LANES],
+    pull: [R; LANES],
+    weight: [R; LANES],
+    discount: [R; LANES],
 }
 
 /// Neighbours that move together. Without the discount they would go to `pull / weight`.
 #[derive(Clone, Copy)]
-struct Pool {
-    pull: f64,
-    weight: f64,
-    discount: f64,
+struct Pool<R> {
+    pull: R,
+    weight: R,
+    discount: R,
     end: usize,
 }
 
-impl Pool {
+impl<R: Real> Pool<R> {
     /// Where it goes, as a numerator and a denominator, since a division for each comparison would be most of a step.
     #[inline(always)]
-    fn fraction(&self, thin: f64) -> (f64, f64) {
+    fn fraction(&self, thin: R) -> (R, R) {
         let is_thin = self.pull < thin * self.weight;
         (
             pick(is_thin, thin * (self.pull + self.discount), self.pull),
@@ -88,28 +122,29 @@ impl Pool {
     }
 
     #[inline(always)]
-    fn value(&self, thin: f64) -> f64 {
+    fn value(&self, thin: R) -> R {
+        let (zero, one) = (R::from(0.0), R::from(1.0));
         let (pull, weight) = self.fraction(thin);
         let value = pull / weight;
         // A lane with no chain has no number.
-        let value = pick(value > 0.0, value, 0.0);
-        pick(value < 1.0, value, 1.0)
+        let value = pick(value > zero, value, zero);
+        pick(value < one, value, one)
     }
 
     /// Pools that both go beyond a limit are as one.
     #[inline(always)]
-    fn is_below(&self, next: &Self, thin: f64) -> bool {
+    fn is_below(&self, next: &Self, thin: R) -> bool {
         let (own, next) = (self.fraction(thin), next.fraction(thin));
-        own.0 * next.1 <= next.0 * own.1 || own.0 <= 0.0 || next.0 >= next.1
+        own.0 * next.1 <= next.0 * own.1 || own.0 <= R::from(0.0) || next.0 >= next.1
     }
 }
 
 #[inline(always)]
-fn pick(is_first: bool, first: f64, second: f64) -> f64 {
+fn pick<T>(is_first: bool, first: T, second: T) -> T {
     std::hint::select_unpredictable(is_first, first, second)
 }
 
-impl Falling {
+impl<R: Real> Falling<R> {
     pub fn new(lengths: Vec<u32>) -> Self {
         let (blocks, longest) = (lengths.iter().sum::<u32>() as usize, lengths.iter().max());
         Self {
@@ -117,6 +152,8 @@ impl Falling {
             lengths,
             members: vec![Members::default(); blocks],
             current: vec![[0.0; LANES]; blocks],
+            result: vec![[0.0; LANES]; blocks],
+            origin: vec![[0.0; LANES]; blocks],
             projected: vec![[0.0; LANES]; blocks],
             ..Self::default()
         }
@@ -125,21 +162,34 @@ impl Falling {
     /// In the order of the lines. Values below `thin` get the discount.
     pub fn set(&mut self, line: usize, Member { anchor, weight, slope, discount }: Member, thin: f64) {
         let (block, lane) = (line / LANES, line % LANES);
-        let leads = block == 0 || self.members[block - 1].anchor[lane] != anchor;
+        let leads = block == 0 || self.members[block - 1].anchor[lane] != R::of(anchor);
         let members = &mut self.members[block];
         members.weight[lane] = pick(leads, -weight, weight) as f32;
-        (members.anchor[lane], members.discount[lane]) = (anchor, single(discount));
-        members.pull[lane] = f64::from(weight as f32) * anchor - slope;
-        self.thin = thin;
+        (members.anchor[lane], members.discount[lane]) = (R::of(anchor), single(discount));
+        members.pull[lane] = R::of(f64::from(weight as f32) * anchor - slope);
+        self.thin = R::of(thin);
     }
 
-    pub fn len(&self) -> usize {
+    /// As [`Side::restart`](super::side::Side::restart), for a power of two.
+    pub fn restart(&mut self, factor: f32) {
+        self.origin.clone_from(&self.current);
+        for Members { anchor, pull, weight, .. } in &mut self.members {
+            for lane in 0..LANES {
+                let lost = f64::from(weight[lane].abs()) * (1.0 - 1.0 / f64::from(factor));
+                pull[lane] = R::of(pull[lane].into() - lost * anchor[lane].into());
+                weight[lane] /= factor;
+            }
+        }
+    }
+
+    #[cfg(test)]
+    fn len(&self) -> usize {
         LANES * self.members.len()
     }
 
     /// Steps against the slope, and replaces the `products` by the reflected point.
     #[inline(always)]
-    pub fn advance(&mut self, products: &mut [f32], keep: f32) {
+    pub fn advance(&mut self, products: &mut [f32], keep: f32, is_last: bool) {
         let (products, mut start) = (products.as_chunks_mut::<LANES>().0, 0);
         for &length in &self.lengths {
             let blocks = start..start + length as usize;
@@ -149,40 +199,43 @@ impl Falling {
             let projected = &mut self.projected[blocks];
             add_up(members, current, products, sums);
             let faults = move_pools(members, sums, self.thin, projected);
-            if faults.iter().fold(0, |any, fault| any | fault.to_bits()) != 0 {
-                for lane in (0..LANES).filter(|&lane| faults[lane] > 0.0) {
+            if faults.iter().fold(false, |any, &fault| any | (fault > R::from(0.0))) {
+                for lane in (0..LANES).filter(|&lane| faults[lane] > R::from(0.0)) {
                     pool_afresh(lane, members, sums, self.thin, &mut self.pools, projected);
                 }
             }
         }
+        if is_last {
+            self.result.clone_from(&self.projected);
+        }
         let points = self.current.as_flattened_mut().iter_mut().zip(self.projected.as_flattened());
-        for ((current, projected), shown) in points.zip(products.as_flattened_mut()) {
+        for (((current, projected), shown), origin) in points.zip(products.as_flattened_mut()).zip(self.origin.as_flattened()) {
             *shown = 2.0 * projected - *current;
-            *current = keep * *shown;
+            *current = origin + keep * (*shown - origin);
         }
     }
 
     /// A line's change, which is `f64::MIN` if it ends at 0, and its square in the norm of the steps.
     pub fn change(&self, line: usize) -> (f64, f64) {
         let (members, lane) = (&self.members[line / LANES], line % LANES);
-        let change = self.projected.as_flattened()[line];
-        let square = f64::from(change).powi(2) * members.weight(lane);
-        (if change == single(-members.anchor[lane]) { f64::MIN } else { change.into() }, square)
+        let change = self.result.as_flattened()[line];
+        let square = f64::from(change).powi(2) * members.weight(lane).into();
+        (if change == -members.anchor[lane].single() { f64::MIN } else { change.into() }, square)
     }
 }
 
 #[inline(always)]
-fn add_up(members: &[Members], current: &[Block], products: &[Block], sums: &mut [Sums]) {
-    let mut sum = Sums { own: ZEROS, pull: ZEROS, weight: ZEROS, discount: ZEROS };
+fn add_up<R: Real>(members: &[Members<R>], current: &[Block], products: &[Block], sums: &mut [Sums<R>]) {
+    let (mut sum, zero) = (Sums::<R>::default(), R::from(0.0));
     for block in 0..members.len() {
         let (members, current, products) = (&members[block], current[block], products[block]);
         for lane in 0..LANES {
             let (weight, leads) = (members.weight(lane), members.weight[lane] < 0.0);
-            let own = members.pull[lane] + weight * f64::from(current[lane]) - f64::from(products[lane]);
+            let own = members.pull[lane] + weight * R::from(current[lane]) - R::from(products[lane]);
             sum.own[lane] = own;
-            sum.pull[lane] = own + pick(leads, 0.0, sum.pull[lane]);
-            sum.weight[lane] = weight + pick(leads, 0.0, sum.weight[lane]);
-            sum.discount[lane] = f64::from(members.discount[lane]) + pick(leads, 0.0, sum.discount[lane]);
+            sum.pull[lane] = own + pick(leads, zero, sum.pull[lane]);
+            sum.weight[lane] = weight + pick(leads, zero, sum.weight[lane]);
+            sum.discount[lane] = R::from(members.discount[lane]) + pick(leads, zero, sum.discount[lane]);
         }
         sums[block] = sum;
     }
@@ -191,9 +244,10 @@ fn add_up(members: &[Members], current: &[Block], products: &[Block], sums: &mut
 /// Moves each pool to where its forces cancel. That is the projection unless a pool ends below the next, or a rear part
 /// of one is pushed down harder than the limit of 0 holds it up. Returns more than 0 for the lanes where either is so.
 #[inline(always)]
-fn move_pools(members: &[Members], sums: &[Sums], thin: f64, projected: &mut [Block]) -> Wide {
-    let [mut value, mut held, mut force, mut faults] = [ZEROS; 4];
-    let (mut ends, over_thin) = ([-1.0; LANES], 1.0 / thin);
+fn move_pools<R: Real>(members: &[Members<R>], sums: &[Sums<R>], thin: R, projected: &mut [Block]) -> [R; LANES] {
+    let (zero, one) = (R::from(0.0), R::from(1.0));
+    let [mut value, mut held, mut force, mut faults] = [[zero; LANES]; 4];
+    let (mut ends, over_thin) = ([-1.0; LANES], one / thin);
     for block in (0..members.len()).rev() {
         let (members, sums, projected) = (&members[block], &sums[block], &mut projected[block]);
         let mut changes = [0.0; LANES];
@@ -201,16 +255,16 @@ fn move_pools(members: &[Members], sums: &[Sums], thin: f64, projected: &mut [Bl
             let (pull, weight, discount) = (sums.pull[lane], sums.weight[lane], sums.discount[lane]);
             let (is_last, next) = (ends[lane] < 0.0, value[lane]);
             // What the member behind this one left must be borne, if the two are in one pool.
-            let strain = pick(is_last, 0.0, held[lane] - force[lane]);
+            let strain = pick(is_last, zero, held[lane] - force[lane]);
             let own = pick(is_last, Pool { pull, weight, discount, end: 0 }.value(thin), next);
-            let share = 1.0 - own * over_thin;
-            let share = pick(share > 0.0, share, 0.0);
-            held[lane] = pick(is_last, pick(own > 0.0, 0.0, pull + discount), held[lane]);
-            force[lane] = pick(is_last, 0.0, force[lane]) + sums.own[lane] - own * members.weight(lane)
-                + share * f64::from(members.discount[lane]);
+            let share = one - own * over_thin;
+            let share = pick(share > zero, share, zero);
+            held[lane] = pick(is_last, pick(own > zero, zero, pull + discount), held[lane]);
+            force[lane] = pick(is_last, zero, force[lane]) + sums.own[lane] - own * members.weight(lane)
+                + share * R::from(members.discount[lane]);
             let fault = pick(is_last, next - own, strain);
             faults[lane] = pick(fault > faults[lane], fault, faults[lane]);
-            (value[lane], changes[lane]) = (own, single(own - members.anchor[lane]));
+            (value[lane], changes[lane]) = (own, (own - members.anchor[lane]).single());
         }
         (ends, *projected) = (members.weight, changes);
     }
@@ -218,22 +272,22 @@ fn move_pools(members: &[Members], sums: &[Sums], thin: f64, projected: &mut [Bl
 }
 
 #[inline(never)]
-fn pool_afresh(
+fn pool_afresh<R: Real>(
     lane: usize,
-    members: &mut [Members],
-    sums: &[Sums],
-    thin: f64,
-    pools: &mut Vec<Pool>,
+    members: &mut [Members<R>],
+    sums: &[Sums<R>],
+    thin: R,
+    pools: &mut Vec<Pool<R>>,
     projected: &mut [Block],
 ) {
-    let chain = members.iter().zip(sums).take_while(|(members, _)| members.weight(lane) > 0.0);
+    let chain = members.iter().zip(sums).take_while(|(members, _)| members.weight[lane] != 0.0);
     for (end, (members, sums)) in (1..).zip(chain) {
         let (weight, discount) = (members.weight(lane), members.discount[lane].into());
         let mut pool = Pool { pull: sums.own[lane], weight, discount, end };
         while let Some(before) = pools.last().filter(|before| before.is_below(&pool, thin)) {
-            pool.pull += before.pull;
-            pool.weight += before.weight;
-            pool.discount += before.discount;
+            pool.pull = pool.pull + before.pull;
+            pool.weight = pool.weight + before.weight;
+            pool.discount = pool.discount + before.discount;
             pools.pop();
         }
         pools.push(pool);
@@ -242,9 +296,9 @@ fn pool_afresh(
     for pool in pools.drain(..) {
         let value = pool.value(thin);
         for block in start..pool.end {
-            let weight = members[block].weight(lane);
-            members[block].weight[lane] = pick(block == start, -weight, weight) as f32;
-            projected[block][lane] = single(value - members[block].anchor[lane]);
+            let weight = members[block].weight[lane].abs();
+            members[block].weight[lane] = pick(block == start, -weight, weight);
+            projected[block][lane] = (value - members[block].anchor[lane]).single();
         }
         start = pool.end;
     }
@@ -287,7 +341,7 @@ mod tests {
                 };
                 Vec::from_iter((0..length).map(member))
             }));
-            let (mut falling, line) = (Falling::new(vec![6; 2]), |chain, place| {
+            let (mut falling, line) = (Falling::<f64>::new(vec![6; 2]), |chain, place| {
                 (chain / LANES * 6 + place) * LANES + chain % LANES
             });
             for (chain, members) in chains.iter().enumerate() {
@@ -302,7 +356,7 @@ mod tests {
                         .for_each(|place| products[line(chain, place)] = draw(step) as f32 / 4.0);
                 }
                 let (slopes, current) = (products.clone(), falling.current.concat());
-                falling.advance(&mut products, 0.5);
+                falling.advance(&mut products, 0.5, true);
                 for (chain, members) in chains.iter().enumerate() {
                     let pulled = Vec::from_iter(members.iter().enumerate().map(|(place, member)| {
                         let [slope, moved] =

@@ -14,7 +14,7 @@ use super::focus::Focus;
 use super::places::{PLACES, Places};
 use super::region::{Column, Lender, Region};
 use super::row::Row;
-use super::shard::{Board, Shard};
+use super::shard::{Board, Phases, Shard};
 use super::variables::Variables;
 use crate::effort::Effort;
 use crate::effort::lockstep;
@@ -24,7 +24,6 @@ use crate::tuning::{
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, MOST_DUAL_SHARE,
     PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE, SHARD_SIZES, SHARDS_PER_THREAD,
 };
-use std::ops::Range;
 use std::sync::OnceLock;
 
 /// How the steps are shared between the primal and the dual side, and among threads.
@@ -32,6 +31,8 @@ use std::sync::OnceLock;
 pub struct Steps {
     pub typical_dual: f64,
     pub dual_share: f64,
+    /// About what the bound has yet to gain.
+    pub gap: f64,
     places: std::sync::Arc<OnceLock<Places>>,
     /// In a place, what the rows outside add up to on each arc.
     frozen: std::sync::Arc<[Column]>,
@@ -43,7 +44,8 @@ pub(super) struct Run {
     board: Board,
     owners: Vec<u16>,
     costs: Vec<f64>,
-    left: Range<usize>,
+    done: usize,
+    phases: Phases,
     threads: usize,
 }
 
@@ -66,20 +68,20 @@ struct Lot {
 impl Run {
     /// In iterations, before it has begun.
     pub fn set_length(&mut self, length: usize) {
-        self.left = 0..length;
+        self.phases = Phases { stiff: length, all: length };
     }
 
     /// Goes on for about `quota`, and says whether it is over. An interruption ends it.
     pub fn go_on(&mut self, quota: u64, effort: &mut Effort) -> bool {
-        let Self { shards, board, left, .. } = self;
+        let Self { shards, board, done, phases, .. } = self;
         let work: u64 = shards.iter().map(Shard::work).sum();
-        let count = (left.len() as u64).min((quota / work.max(1)).max(1));
+        let count = ((phases.all - *done) as u64).min((quota / work.max(1)).max(1));
         lockstep(shards, count as usize, effort, |shard, since| {
-            shard.iterate(left.start + since, since + 1 == left.len(), board)
+            shard.iterate(*done + since, *phases, board)
         });
         effort.spend(count * work);
-        left.start += count as usize;
-        left.start == left.end || effort.interrupted()
+        *done += count as usize;
+        *done == phases.all || effort.interrupted()
     }
 }
 
@@ -89,7 +91,7 @@ impl Steps {
         let middle = duals.len() / 2;
         let typical_dual =
             if duals.is_empty() { 1.0 } else { *duals.select_nth_unstable_by(middle, f64::total_cmp).1 };
-        Self { typical_dual, dual_share: FIRST_DUAL_SHARE, places: Default::default(), frozen: [].into() }
+        Self { typical_dual, dual_share: FIRST_DUAL_SHARE, gap: 0.0, places: Default::default(), frozen: [].into() }
     }
 
     /// For an LP from whose arcs so much is `paid` to rows that do not move.
@@ -147,35 +149,38 @@ impl Steps {
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * (awake_size + asleep_size) as u64;
         let fewest = if focus.is_some() { FOCUS_FEWEST_ITERATIONS } else { LP_FEWEST_ITERATIONS };
-        let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
-            .clamp(fewest, LP_MOST_ITERATIONS) as usize;
+        let count = ((other_work + first_work) as f64 * (k!("LP_ITERATION_BALANCE", LP_ITERATION_BALANCE) as f64) / work.max(1) as f64)
+            .clamp(fewest, (k!("LP_MOST_ITERATIONS", LP_MOST_ITERATIONS) as f64)) as usize;
         effort.spend(first_work);
+        if k!("SHOW", 0) > 0.0 { tracing::trace!(count, work, rows = rows.len(), priced = rows.iter().filter(|it| it.dual > 0.0).count(), vars = shards[0].arcs().count(), used = shards[0].arcs().filter(|it| values[it.1] > 0.0).count(), thick = shards[0].arcs().filter(|it| values[it.1] > thin).count(), share = self.dual_share, thin, other_work, "run"); }
 
-        Some(Run { shards, board, owners, costs, left: 0..count, threads: effort.threads() })
+        Some(Run { shards, board, owners, costs, done: 0, phases: Phases { stiff: count, all: count + (count as f64 * if thin < k!("SUPCREEP", 1) { k!("SUPPLES", 0) } else { 0.0 }) as usize }, threads: effort.threads() })
     }
 
     /// Moves `values` and the rows' duals to where the run has come.
     pub(super) fn end(
         &mut self,
-        Run { shards, owners, costs, threads, left, .. }: Run,
+        Run { shards, owners, costs, threads, phases, .. }: Run,
         (digraph, chains): (&Digraph, Option<&Chains>),
         rows: &mut [Row],
         values: &mut [f64],
     ) {
         let effort = &mut Effort::new(u64::MAX, &|| false).on_threads(threads);
+        let factor = if phases.all > phases.stiff { k!("FACTOR", 8) } else { 1.0 };
         let read = |(index, shard): (u16, Shard), _: &mut Effort| {
             let (mut primal_squares, mut dual_squares, mut is_off) = (0.0, 0.0, false);
             let arcs = shard.arcs().filter(|&(_, arc)| owners[arc] == index).filter_map(|(line, arc)| {
                 let (change, square) = shard.change(line);
-                primal_squares += square;
+                primal_squares += square * factor;
                 let value = (values[arc] + change).clamp(0.0, digraph.highest_value());
                 (value != values[arc]).then_some((arc, value))
             });
             let duals = shard.rows.iter().enumerate().filter_map(|(line, &row)| {
                 let (change, square) = shard.dual.change(line);
+                let square = square / factor;
                 dual_squares += square;
                 // A change, over its step, is the sum of the row's slacks.
-                is_off |= square > LP_NOISE_SLACK * left.start as f64 * change.abs();
+                is_off |= square > LP_NOISE_SLACK * phases.stiff as f64 * change.abs();
                 (change != 0.0).then(|| (row as usize, (rows[row as usize].dual + change).max(0.0)))
             });
             (Vec::from_iter(arcs), Vec::from_iter(duals), primal_squares, dual_squares, is_off)
@@ -192,8 +197,8 @@ impl Steps {
         chains.into_iter().for_each(|chains| Variables::spread(chains, &costs, values));
         if primal_squares > 0.0 && dual_squares > 0.0 {
             let correction =
-                (DUAL_SHARE_BIAS * (dual_squares / primal_squares).sqrt()).clamp(0.1, 10.0).sqrt();
-            let least = if self.frozen.is_empty() { LEAST_DUAL_SHARE } else { PLACE_LEAST_DUAL_SHARE };
+                ((k!("DUAL_SHARE_BIAS", DUAL_SHARE_BIAS) as f64) * (dual_squares / primal_squares).sqrt()).clamp(0.1, 10.0).sqrt();
+            let least = if self.frozen.is_empty() { (k!("LEAST_DUAL_SHARE", LEAST_DUAL_SHARE) as f64) } else { PLACE_LEAST_DUAL_SHARE };
             self.dual_share = (self.dual_share * correction).clamp(least, most);
         }
     }
@@ -202,7 +207,7 @@ impl Steps {
     fn row_weight(&self, digraph: &Digraph, dual: f64) -> f64 {
         let pays_toll = digraph.root_toll > 0 && 2.0 * dual > digraph.root_toll as f64;
         let most =
-            HEAVIEST_ROW_WEIGHT * if pays_toll { 2.0 * (digraph.sinks.len() as f64).sqrt() } else { 1.0 };
+            (k!("HEAVIEST_ROW_WEIGHT", HEAVIEST_ROW_WEIGHT) as f64) * if pays_toll { 2.0 * (digraph.sinks.len() as f64).sqrt() } else { 1.0 };
         (dual.min(most * self.typical_dual) + self.typical_dual) / 2.0
     }
 
@@ -302,7 +307,7 @@ impl Steps {
         };
         // An arc that costs nothing stays at 1.
         let plays = |arc: usize| alive[arc] && cost(arc) > 0.0 && !hopeless(arc);
-        let arc_weight = |arc: usize| (values[arc] + IDLE_ARC_WEIGHT) / (1.0 + IDLE_ARC_WEIGHT);
+        let arc_weight = |arc: usize| (values[arc] + (k!("IDLE_ARC_WEIGHT", IDLE_ARC_WEIGHT) as f64)) / (1.0 + (k!("IDLE_ARC_WEIGHT", IDLE_ARC_WEIGHT) as f64));
         let build = |lot: &Lot, (index, region, arcs): (u16, Region, Vec<Arc>)| {
             let is_stray = |&arc: &usize| columns[arc].load == 0.0 && values[arc] > 0.0 && plays(arc);
             let strays = (0..if index == 0 && asleep.is_empty() { values.len() } else { 0 }).filter(is_stray);
@@ -310,16 +315,16 @@ impl Steps {
             let plays = Vec::from_iter(arcs.iter().map(|&arc| plays(arc as usize)));
             let (mut shard, _) = lender.lend(|numbers| {
                 arcs.iter().for_each(|&arc| _ = numbers.of(arc));
-                Shard::new(&region, numbers, &plays, &variables, &strays)
+                Shard::new(&region, numbers, &plays, &variables, &strays, self.gap > k!("ROUGH", 0.1) * self.typical_dual)
             });
             shard.set_arcs(thin, digraph.highest_value(), |arc| Member {
                 anchor: values[arc],
                 weight: self.dual_share * (columns[arc].load + 1e-3 * self.typical_dual) / arc_weight(arc),
                 slope: cost(arc) - columns[arc].paid,
-                discount: ARC_DISCOUNT * size(arc),
+                discount: (k!("ARC_DISCOUNT", ARC_DISCOUNT) as f64) * size(arc),
             });
             let term = |(&arc, plays): (&Arc, bool)| {
-                (values[arc as usize], f64::from(u8::from(plays)) * (values[arc as usize] + IDLE_ARC_WEIGHT))
+                (values[arc as usize], f64::from(u8::from(plays)) * (values[arc as usize] + (k!("IDLE_ARC_WEIGHT", IDLE_ARC_WEIGHT) as f64)))
             };
             let terms = Vec::from_iter(arcs.iter().zip(plays).map(term));
             let add = |(sum, load): (f64, f64), &arc: &u32| {
@@ -329,8 +334,8 @@ impl Steps {
                 let row = &region.rows[*place as usize];
                 let (plus, minus) = region.sides(row);
                 let (plus, minus) = (plus.iter().fold((0.0, 0.0), add), minus.iter().fold((0.0, 0.0), add));
-                let load = (plus.1 + minus.1) / (1.0 + IDLE_ARC_WEIGHT);
-                let step = self.dual_share * self.row_weight(digraph, row.dual) / load.max(IDLE_ARC_WEIGHT);
+                let load = (plus.1 + minus.1) / (1.0 + (k!("IDLE_ARC_WEIGHT", IDLE_ARC_WEIGHT) as f64));
+                let step = self.dual_share * self.row_weight(digraph, row.dual) / load.max((k!("IDLE_ARC_WEIGHT", IDLE_ARC_WEIGHT) as f64));
                 shard.dual.set(line, plus.0 - minus.0 - f64::from(row.least), step, row.dual);
                 *place = lot.rows[*place as usize];
             }

@@ -3,6 +3,8 @@
 //! Lines are sorted by length and stored in blocks, entry by entry, so that a product is one long run of
 //! independent loads, with no branch to mispredict at the end of each short line.
 
+use crate::tuning::MATRIX_LONG_LINE_COST;
+
 pub const LANES: usize = 8;
 pub type Block = [f32; LANES];
 
@@ -32,33 +34,50 @@ impl SignedVector {
 }
 
 pub struct Matrix {
-    /// Where each block's entries start, and where the last one's end.
+    /// Where each block's entries start, and where the last one's end. The blocks of `long_lines` come last.
     starts: Vec<u32>,
     entries: Vec<[u32; LANES]>,
-    /// Where each line's next entry goes.
-    ends: Vec<u32>,
+    /// The lines that are much longer than the others of their block, by the length of what it has no room for.
+    long_lines: Vec<u32>,
+    /// For each line, where its next entry goes, and where once its block is full. Both count single entries.
+    ends: Vec<[u32; 2]>,
     /// The padded length of the vectors that it multiplies.
     width: u32,
 }
 
 impl Matrix {
-    /// An empty matrix with room for lines of these lengths, which should be sorted.
+    /// An empty matrix with room for lines of these lengths. It is quickest if they are sorted.
     pub fn new(lengths: &[u32], width: usize) -> Self {
-        let (mut starts, mut ends, mut end) = (vec![0], vec![], 0);
+        let (mut starts, mut ends, mut end) = (vec![0], Vec::with_capacity(lengths.len()), 0);
+        let (mut rests, mut long_lines) = (vec![0; lengths.len()], vec![]);
         for block in lengths.chunks(LANES) {
-            ends.extend([end; LANES]);
-            end += block.iter().copied().max().unwrap_or(0);
+            let depth = depth(block);
+            for (lane, &length) in (0..).zip(block) {
+                if length > depth {
+                    rests[ends.len()] = length - depth;
+                    long_lines.push(ends.len() as u32);
+                }
+                ends.push([end * LANES as u32 + lane, 0]);
+            }
+            end += depth;
+            starts.push(end);
+        }
+        let (rests, long_lines) = by_length(&long_lines, |line| rests[line as usize]);
+        for (rests, lines) in rests.chunks(LANES).zip(long_lines.chunks(LANES)) {
+            (0..).zip(lines).for_each(|(lane, &line)| ends[line as usize][1] = end * LANES as u32 + lane);
+            end += rests[rests.len() - 1];
             starts.push(end);
         }
         let width = width.next_multiple_of(LANES) as u32;
-        Self { starts, entries: vec![[2 * width; LANES]; end as usize], ends, width }
+        Self { starts, entries: vec![[2 * width; LANES]; end as usize], long_lines, ends, width }
     }
 
     #[inline]
     pub fn push(&mut self, line: u32, index: u32, negative: bool) {
-        let end = &mut self.ends[line as usize];
-        self.entries[*end as usize][line as usize % LANES] = index + u32::from(negative) * self.width;
-        *end += 1;
+        let ends = &mut self.ends[line as usize];
+        let end = &mut ends[usize::from(ends[0] / LANES as u32 == self.starts[line as usize / LANES + 1])];
+        self.entries.as_flattened_mut()[*end as usize] = index + u32::from(negative) * self.width;
+        *end += LANES as u32;
     }
 
     pub fn operand(&self) -> SignedVector {
@@ -66,20 +85,58 @@ impl Matrix {
     }
 
     pub fn size(&self) -> usize {
-        LANES * self.entries.len()
+        LANES * self.entries.len() + MATRIX_LONG_LINE_COST as usize * self.long_lines.len()
+    }
+
+    #[inline(always)]
+    fn sums(&self, block: &[u32], vector: &SignedVector) -> Block {
+        let mut sums = [0.0; LANES];
+        let Some(mask) = vector.values.len().checked_sub(1) else { return sums };
+        for indices in &self.entries[block[0] as usize..block[1] as usize] {
+            for lane in 0..LANES {
+                sums[lane] += vector.values[indices[lane] as usize & mask];
+            }
+        }
+        sums
     }
 
     #[inline(never)]
     pub fn multiply(&self, vector: &SignedVector, product: &mut [f32]) {
-        let Some(mask) = vector.values.len().checked_sub(1) else { return };
-        for (block, product) in self.starts.windows(2).zip(product.as_chunks_mut().0) {
-            let mut sums = [0.0; LANES];
-            for indices in &self.entries[block[0] as usize..block[1] as usize] {
-                for lane in 0..LANES {
-                    sums[lane] += vector.values[indices[lane] as usize & mask];
-                }
-            }
-            *product = sums;
+        let count = self.ends.len().div_ceil(LANES);
+        for (block, product) in self.starts[..=count].windows(2).zip(product.as_chunks_mut().0) {
+            *product = self.sums(block, vector);
+        }
+        for (block, lines) in self.starts[count..].windows(2).zip(self.long_lines.chunks(LANES)) {
+            let sums = self.sums(block, vector);
+            (0..lines.len()).for_each(|lane| product[lines[lane] as usize] += sums[lane]);
         }
     }
+}
+
+/// How many entries of each of these lines their block should have room for.
+fn depth(lengths: &[u32]) -> u32 {
+    let longest = lengths.iter().copied().max().unwrap_or(0);
+    let cost = |depth: u32| {
+        let rests = lengths.iter().filter(|&&it| it > depth).map(|it| it - depth + k!("LONG", MATRIX_LONG_LINE_COST) as u32);
+        LANES as u32 * depth + rests.sum::<u32>()
+    };
+    match lengths.iter().all(|&length| length == longest) {
+        true => longest,
+        false => lengths.iter().copied().min_by_key(|&depth| cost(depth)).unwrap_or(0),
+    }
+}
+
+/// A counting sort. Returns the lengths too.
+pub fn by_length(items: &[u32], length: impl Fn(u32) -> u32) -> (Vec<u32>, Vec<u32>) {
+    let lengths: Vec<u32> = items.iter().map(|&item| length(item)).collect();
+    let mut starts = vec![0; lengths.iter().max().map_or(0, |&most| most as usize + 2)];
+    lengths.iter().for_each(|&length| starts[length as usize + 1] += 1);
+    (1..starts.len()).for_each(|length| starts[length] += starts[length - 1]);
+    let (mut sorted_lengths, mut sorted) = (vec![0; items.len()], vec![0; items.len()]);
+    for (&item, length) in items.iter().zip(lengths) {
+        let start = &mut starts[length as usize];
+        (sorted_lengths[*start], sorted[*start]) = (length, item);
+        *start += 1;
+    }
+    (sorted_lengths, sorted)
 }

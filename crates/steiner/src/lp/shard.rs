@@ -6,7 +6,7 @@
 use super::differences::Differences;
 use super::digraph::Arc;
 use super::falling::{Falling, Member};
-use super::matrix::{LANES, Matrix, SignedVector};
+use super::matrix::{LANES, Matrix, SignedVector, by_length};
 use super::region::{Numbers, Region};
 use super::side::Side;
 use super::variables::Variables;
@@ -23,7 +23,7 @@ pub(super) struct Shard {
     pub rows: Vec<u32>,
     primal: Side,
     pub dual: Side,
-    falling: Falling,
+    falling: Precision,
     by_arc: Matrix,
     by_row: Matrix,
     /// A row, and the row whose product is added to its own.
@@ -37,8 +37,30 @@ pub(super) struct Shard {
     read: Vec<(u32, u32)>,
 }
 
+/// A run's iterations. The first are stiff, and move both sides. The supple rest only takes the noise out of the duals.
+#[derive(Clone, Copy)]
+pub(super) struct Phases {
+    pub stiff: usize,
+    pub all: usize,
+}
+
 /// The bits of the shared arcs' products. One half is written while the other is read.
 pub(super) struct Board([Vec<AtomicU32>; 2]);
+
+/// A pool's pulls are large and nearly cancel. So single precision, which is twice as fast, leaves a little of the gap.
+enum Precision {
+    Single(Falling<f32>),
+    Double(Falling<f64>),
+}
+
+macro_rules! either {
+    ($precision:expr, $falling:ident => $call:expr) => {
+        match $precision {
+            Precision::Single($falling) => $call,
+            Precision::Double($falling) => $call,
+        }
+    };
+}
 
 impl Shard {
     /// Takes the region's rows, their arcs that `play`, and some `further` arcs that are in no row. It holds all the
@@ -49,6 +71,7 @@ impl Shard {
         plays: &[bool],
         variables: &Variables,
         further: &[Arc],
+        is_rough: bool,
     ) -> Self {
         let differences = Differences::new(region, plays);
         let (mut lengths, mut chains) = (vec![0u32; plays.len()], vec![]);
@@ -74,8 +97,9 @@ impl Shard {
         arcs.resize(primal.len(), NOWHERE);
         // Most cuts cross a chain at its last arc, so that has the longest line.
         chains.sort_by_cached_key(|chain| (chain.len(), length(numbers.of(chain[chain.len() - 1]))));
+        let bundles = chains.chunks(LANES).map(|chains| bundle(chains, numbers, &mut arcs)).collect();
         let falling =
-            Falling::new(chains.chunks(LANES).map(|chains| bundle(chains, numbers, &mut arcs)).collect());
+            if is_rough { Precision::Single(Falling::new(bundles)) } else { Precision::Double(Falling::new(bundles)) };
         let arc_lengths = Vec::from_iter(arcs.iter().map(|&arc| length(arc)));
         let (row_lengths, rows) = by_length(&Vec::from_iter(0..region.rows.len() as u32), |row| {
             differences.of(row as usize).len() as u32
@@ -131,7 +155,7 @@ impl Shard {
         for (line, arc) in lines(&self.arcs) {
             let member = member(arc);
             if let Some(line) = line.checked_sub(self.primal.len()) {
-                self.falling.set(line, member, thin);
+                either!(&mut self.falling, falling => falling.set(line, member, thin));
             } else {
                 self.primal.set(line, member.slope, 1.0 / member.weight, member.anchor);
                 self.primal.set_arc(line, member.anchor, member.discount / member.weight, thin, highest);
@@ -142,7 +166,7 @@ impl Shard {
     /// As [`Side::change`], for an arc's line.
     pub fn change(&self, line: usize) -> (f64, f64) {
         match line.checked_sub(self.primal.len()) {
-            Some(line) => self.falling.change(line),
+            Some(line) => either!(&self.falling, falling => falling.change(line)),
             None => self.primal.change(line),
         }
     }
@@ -152,11 +176,19 @@ impl Shard {
         let entries = self.by_arc.size() + self.by_row.size();
         ((entries + 3 * (self.arcs.len() + self.rows.len())) / 2
             + 2 * self.links.len()
-            + self.falling.len() / 2) as u64
+            + (self.arcs.len() - self.primal.len()) / 2) as u64
     }
 
-    pub fn iterate(&mut self, iteration: usize, is_last: bool, board: &Board) {
-        let keep = (iteration + 1) as f32 / (iteration + 2) as f32;
+    pub fn iterate(&mut self, iteration: usize, Phases { stiff, all }: Phases, board: &Board) {
+        if iteration == stiff {
+            let factor = k!("FACTOR", 8) as f32;
+            self.primal.restart(factor);
+            self.dual.restart(1.0 / factor);
+            either!(&mut self.falling, falling => falling.restart(factor));
+        }
+        let since = iteration.checked_sub(stiff).unwrap_or(iteration);
+        let keep = (since + 1) as f32 / (since + 2) as f32;
+        let [has_values, has_duals] = [if k!("XLAST", 0) > 0.0 { all } else { stiff }, all].map(|count| iteration + 1 == count);
         let (old, new) = (&board.0[iteration % 2], &board.0[1 - iteration % 2]);
         let products = self.arc_moves.values();
         for &(line, post) in &self.read {
@@ -166,13 +198,13 @@ impl Shard {
             #[inline(always)]
             || {
                 let (free, along_chains) = self.arc_moves.values().split_at_mut(self.primal.len());
-                self.primal.advance::<true>(free, keep, is_last);
-                self.falling.advance(along_chains, keep);
+                self.primal.advance::<true>(free, keep, has_values);
+                either!(&mut self.falling, falling => falling.advance(along_chains, keep, has_values));
                 self.arc_moves.negate();
                 let rows = self.row_moves.values();
                 self.by_row.multiply(&self.arc_moves, rows);
                 self.links.iter().for_each(|&(line, base)| rows[line as usize] += rows[base as usize]);
-                self.dual.advance::<false>(rows, keep, is_last);
+                self.dual.advance::<false>(rows, keep, has_duals);
                 self.links.iter().rev().for_each(|&(line, base)| rows[base as usize] += rows[line as usize]);
                 self.row_moves.negate();
             },
@@ -237,19 +269,4 @@ fn bundle(chains: &[&[Arc]], numbers: &mut Numbers, arcs: &mut Vec<u32>) -> u32 
         arcs.extend((0..LANES).map(|lane| arc(lane).map_or(NOWHERE, |arc| numbers.of(arc))));
     }
     length as u32
-}
-
-/// A counting sort. Returns the lengths too.
-fn by_length(items: &[u32], length: impl Fn(u32) -> u32) -> (Vec<u32>, Vec<u32>) {
-    let lengths: Vec<u32> = items.iter().map(|&item| length(item)).collect();
-    let mut starts = vec![0; lengths.iter().max().map_or(0, |&most| most as usize + 2)];
-    lengths.iter().for_each(|&length| starts[length as usize + 1] += 1);
-    (1..starts.len()).for_each(|length| starts[length] += starts[length - 1]);
-    let (mut sorted_lengths, mut sorted) = (vec![0; items.len()], vec![0; items.len()]);
-    for (&item, length) in items.iter().zip(lengths) {
-        let start = &mut starts[length as usize];
-        (sorted_lengths[*start], sorted[*start]) = (length, item);
-        *start += 1;
-    }
-    (sorted_lengths, sorted)
 }

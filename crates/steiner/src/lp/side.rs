@@ -10,6 +10,7 @@ pub(super) struct Side {
     step: Vec<Block>,
     lowest: Vec<Block>,
     current: Vec<Block>,
+    origin: Vec<Block>,
     /// The last iteration's point before it was reflected.
     projected: Vec<Block>,
     limits: Vec<ArcLimits>,
@@ -32,9 +33,21 @@ pub(super) fn single(value: f64) -> f32 {
 impl Side {
     pub fn new(lines: usize, is_primal: bool) -> Self {
         let blocks = lines.div_ceil(LANES);
-        let [slope, step, lowest, current, projected] = [(); 5].map(|_| vec![[0.0; LANES]; blocks]);
+        let [slope, step, lowest, current, origin, projected] = [(); 6].map(|_| vec![[0.0; LANES]; blocks]);
         let limits = vec![ArcLimits::default(); if is_primal { blocks } else { 0 }];
-        Self { slope, step, lowest, current, projected, limits }
+        Self { slope, step, lowest, current, origin, projected, limits }
+    }
+
+    /// Starts again from where it is, with steps that are so many times as long.
+    pub fn restart(&mut self, factor: f32) {
+        self.origin.clone_from(&self.current);
+        self.step.as_flattened_mut().iter_mut().for_each(|step| *step *= factor);
+        for ArcLimits { lift, damping, .. } in &mut self.limits {
+            for (lift, damping) in lift.iter_mut().zip(damping) {
+                let scale = 1.0 / (*damping + factor * (1.0 - *damping));
+                (*lift, *damping) = (*lift * factor * scale, *damping * scale);
+            }
+        }
     }
 
     /// With the lines that fill its last block.
@@ -63,6 +76,7 @@ impl Side {
         let products = products.as_chunks_mut::<LANES>().0;
         for (block, products) in products.iter_mut().enumerate() {
             let (slope, step, lowest) = (self.slope[block], self.step[block], self.lowest[block]);
+            let origin = self.origin[block];
             let limits = if PRIMAL { self.limits[block] } else { ArcLimits::default() };
             let (mut current, mut shown, mut projected) = (self.current[block], *products, [0.0; LANES]);
             for lane in 0..LANES {
@@ -73,7 +87,7 @@ impl Side {
                 projected[lane] =
                     if !PRIMAL || moved < limits.highest[lane] { moved } else { limits.highest[lane] };
                 let reflected = 2.0 * projected[lane] - current[lane];
-                current[lane] = keep * reflected;
+                current[lane] = origin[lane] + keep * (reflected - origin[lane]);
                 shown[lane] = if PRIMAL { reflected } else { current[lane] };
             }
             (self.current[block], *products) = (current, shown);

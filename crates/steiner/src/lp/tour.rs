@@ -29,6 +29,7 @@ pub(super) struct Tour<'a> {
     pub values: &'a [f64],
     /// Added to every arc, which favours cuts of few arcs.
     pub creep: f64,
+    pub tight: &'a [f32],
     /// A spare group is missed if less than this can reach it.
     pub enough_for_spare: f64,
     /// Whether a leaf gets only the cut round itself. With nothing laid, creep would be sent all over the map for each.
@@ -115,7 +116,7 @@ impl Tour<'_> {
     }
 
     pub fn flow(&self) -> Flow<'_> {
-        Flow::new(self.digraph, self.chains, self.values, self.creep, self.skims)
+        Flow::new(self.digraph, self.chains, self.values, self.creep, self.skims, self.tight)
     }
 
     /// For [`Visits::go_on`].
@@ -210,7 +211,7 @@ impl Tour<'_> {
                 best.filter(|best| is_apart || share(best) >= nearly_whole(chains, self.creep)).map(feeder);
             Some(Stop { sink, is_spare, rank, source, surplus: None })
         };
-        let share = if digraph.with_prizes.is_some() { SKIM_PRIZE_SHARE } else { SKIM_SINK_SHARE };
+        let share = if digraph.with_prizes.is_some() { (k!("SKIM_PRIZE_SHARE", SKIM_PRIZE_SHARE) as f64) } else { (k!("SKIM_SINK_SHARE", SKIM_SINK_SHARE) as f64) };
         let sample = digraph.sinks.iter().filter(|_| !self.skims || random.random_bool(share));
         let mut stops: Vec<_> = sample.filter_map(stop).collect();
         // These need no test.
@@ -223,7 +224,7 @@ impl Tour<'_> {
         );
         // Neighbours are missed together, so a sample finds them.
         let spare = stops.iter().filter(|stop| stop.is_spare).count();
-        let tests = SPARE_TESTS_PER_SERVED * (stops.len() - spare) as f64;
+        let tests = (k!("SPARE_TESTS_PER_SERVED", SPARE_TESTS_PER_SERVED) as f64) * (stops.len() - spare) as f64;
         let sample = (tests.max(SPARE_FEWEST_TESTS) / spare as f64).min(1.0);
         stops.retain(|stop| !stop.is_spare || random.random_bool(sample));
         stops.extend(self.farthest(far_off));
@@ -262,7 +263,7 @@ impl Tour<'_> {
         missed.retain(|&(sink, _)| {
             let inlets = chains.inlets(digraph, sink);
             let own = || inlets.iter().filter_map(|inlet| inlet.chain);
-            let is_apart = own().all(|chain| taken[chain as usize] < SPARE_MOST_PER_CHAIN);
+            let is_apart = own().all(|chain| taken[chain as usize] < (k!("SPARE_MOST_PER_CHAIN", SPARE_MOST_PER_CHAIN) as u8));
             own().filter(|_| is_apart).for_each(|chain| taken[chain as usize] += 1);
             is_apart
         });

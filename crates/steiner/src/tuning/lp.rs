@@ -121,6 +121,8 @@ pub(crate) const SHARDS_PER_THREAD: usize = 3;
 pub(crate) const CHAINS_LEAST_STRETCH: usize = if cfg!(debug_assertions) { 20 } else { 20_000 };
 /// What it costs, in entries, to write a row as a difference from another.
 pub(crate) const ROW_LINK_COST: usize = 3;
+/// And to add up the end of a line apart from its block.
+pub(crate) const MATRIX_LONG_LINE_COST: u32 = 3;
 /// How often the graph is halved to put its vertices in an order that keeps a shard's rows together.
 pub(crate) const PLACE_HALVINGS: u32 = 6;
 /// A map is halved as about so many patches, if each would have this many vertices.

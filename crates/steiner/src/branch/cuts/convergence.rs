@@ -32,7 +32,7 @@ impl Convergence {
             return false;
         };
         let gap = dearest as f64 + 0.01 - now;
-        (now - then).abs() <= LP_SETTLING_SHARE * gap && now - bound <= LP_MOST_LAG * gap
+        (now - then).abs() <= (k!("LP_SETTLING_SHARE", LP_SETTLING_SHARE) as f64) * gap && now - bound <= LP_MOST_LAG * gap
     }
 
     /// Whether the LP does not seem to be on its way to closing the node.

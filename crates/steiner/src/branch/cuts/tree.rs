@@ -283,6 +283,12 @@ impl BranchAndCut {
             gap = (dearest as f64 - relaxation.saddle_value) as f32,
             lag = (relaxation.saddle_value - dual.estimate()) as f32,
         );
+        if k!("LPONLY", 0) > 0.0 {
+            tracing::trace!("LP {} {} {} {}", relaxation.rounds, self.work + effort.spent(), relaxation.saddle_value - relaxation.digraph.tolls() - relaxation.digraph.root_toll as f64, dual.estimate() - relaxation.digraph.tolls() - relaxation.digraph.root_toll as f64);
+            if (self.work + effort.spent()) as f64 > k!("LPONLY", 0) * 1e9 { std::process::exit(0); }
+            convergence.record(dual.estimate(), relaxation.saddle_value);
+            return ControlFlow::Continue(());
+        }
         held.raise_bound(dual.bound().next_multiple_of(self.divisor));
         if effort.interrupted() {
             return ControlFlow::Break(None);
@@ -304,7 +310,7 @@ impl BranchAndCut {
             && [Technique::Cases, Technique::LpSupport].into_iter().all(|it| self.settings.uses(it));
         // With a reach, each node of a search would pass over all the rim points.
         let must_not_split = awaits_endgame && relaxation.has_long_chains();
-        let is_due = is_settled || relaxation.share_of(gap, dearest) < ENDGAME_NARROW_GAP;
+        let is_due = is_settled || relaxation.share_of(gap, dearest) < (k!("ENDGAME_NARROW_GAP", ENDGAME_NARROW_GAP) as f64);
         if awaits_endgame && is_due && relaxation.is_ready_for_endgame() || must_not_split && is_stuck {
             (node.gap_at_endgame, node.endgame) = (gap, Some(Passes::new(Endgame::new(relaxation))));
             return ControlFlow::Continue(());

@@ -36,6 +36,10 @@ impl CutLp {
             if self.is_time_to_rule_out(&dual, dearest) {
                 self.last_gap = dearest as f64 - dual.estimate();
             }
+            if dear.as_ref().is_some_and(|dear| !dear.is_empty()) {
+                self.noted = Some(self.rounds);
+            }
+            self.steps.gap = dearest as f64 - dual.estimate();
             self.kill(dear?, effort);
             Some(dual)
         })?;
@@ -44,6 +48,9 @@ impl CutLp {
 
     /// For a copy of the notes that [`CutLp::evaluate`] has had.
     pub fn note_dual(&self, graph: &Graph, dearest: Cost, notes: &Notes, effort: &mut Effort) {
+        if self.noted == Some(self.rounds) {
+            return;
+        }
         let dual = ExactDual::new(graph, &self.digraph, self.chains.as_deref(), &self.rows, dearest);
         notes.dual(|| self.witness(graph, &dual, &mut self.inequalities.clone(), effort));
     }

@@ -75,6 +75,8 @@ pub struct CutLp {
     feeds: bool,
     /// The gap when it last looked for arcs to rule out.
     last_gap: f64,
+    /// The round whose dual its notes have.
+    noted: Option<u32>,
     creep: f64,
     random: Pcg64Mcg,
 }

@@ -133,7 +133,7 @@ impl CutLp {
         }
         // While the LP waits for cuts in a few places, steps on all the others are of no use.
         let is_late = self.has_its_cuts() && !(self.has_focused() && self.wants_zero_half);
-        let other_work = (work_of_cuts + passes) * if is_late { LP_LATE_STEPS } else { 1 };
+        let other_work = (work_of_cuts + passes) * if self.is_place { k!("PLATE", 5) as u64 } else if is_late { (k!("LP_LATE_STEPS", LP_LATE_STEPS) as u64) } else { 1 };
         self.steps.begin(graph, (&self.rows, None), &self.values, self.creep, other_work, effort)
     }
 
@@ -142,7 +142,7 @@ impl CutLp {
         let (stretch, values) = (effort.stretch(self.rows.len()), &self.values);
         let threads = effort.threads();
         let stays = |row: &crate::lp::row::Row| {
-            row.idle < ROW_MOST_IDLE_ROUNDS && row.minus().len() as i32 + row.least() > 0
+            row.idle < (k!("ROW_MOST_IDLE_ROUNDS", ROW_MOST_IDLE_ROUNDS) as u8) && row.minus().len() as i32 + row.least() > 0
         };
         // Equal rows go to the same thread.
         let lots = effort.share(self.rows.chunks_mut(stretch).enumerate(), |(index, rows), _| {
@@ -167,7 +167,7 @@ impl CutLp {
         });
         for (first, repeat) in repeats.into_iter().flatten() {
             self.rows[first].dual += self.rows[repeat].dual;
-            self.rows[repeat].idle = ROW_MOST_IDLE_ROUNDS;
+            self.rows[repeat].idle = (k!("ROW_MOST_IDLE_ROUNDS", ROW_MOST_IDLE_ROUNDS) as u8);
         }
         self.rows.retain(stays);
     }

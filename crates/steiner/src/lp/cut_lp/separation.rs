@@ -65,7 +65,7 @@ impl CutLp {
         if self.rounds > 0
             && !self.is_focused()
             && !self.is_sweeping()
-            && shortfall < CREEP_MARGIN * self.creep
+            && shortfall < (k!("CREEP_MARGIN", CREEP_MARGIN) as f64) * self.creep
         {
             self.creep = (self.creep / 2.0).max(LEAST_CREEP);
         }
@@ -90,7 +90,22 @@ impl CutLp {
             let is_first = self.rounds == 0 && chains.are_long() && digraph.with_prizes.is_some();
             let (widened, skims) = (self.widened_values(), self.is_sweeping());
             let (values, creep) = widened.map_or((values, creep), |widened| (widened, &0.0));
+            let mut tight = vec![];
+            if chains.are_long() && k!("TIGHT", 0) > 0.0 && self.rounds > 0 {
+                let reduced = self.ledger().reduced;
+                tight = vec![1.0f32; reduced.len()];
+                for chain in 0..chains.count() as u32 {
+                    let (mut left, mut size) = (0.0, 1.0);
+                    for &arc in chains.arcs_of(chain) {
+                        left += reduced[arc as usize];
+                        size += digraph.sizes[arc as usize / 2] as f64;
+                    }
+                    let t = k!("TFLOOR", 0.2) + k!("TPEAK", 1.3) * (1.0 - left / (k!("TIGHT", 0) * size)).clamp(0.0, 1.0);
+                    chains.arcs_of(chain).iter().for_each(|&arc| tight[arc as usize] = t as f32);
+                }
+            }
             let tour = tour::Tour {
+                tight: &tight,
                 digraph,
                 chains,
                 rows,
@@ -133,7 +148,7 @@ impl CutLp {
                 (self.wants_zero_half || self.allows_zero_half && self.is_focused())
                     && self.rounds >= 2
                     && self.is_nearly_feasible()
-                    && self.creep < ZERO_HALF_CREEP
+                    && self.creep < (k!("ZERO_HALF_CREEP", ZERO_HALF_CREEP) as f64)
             }
         };
         if are_due { self.zero_half_cuts_of(&self.rows, &self.values, random, effort) } else { vec![] }
@@ -158,7 +173,7 @@ impl CutLp {
         effort.spend(60 * tight.len() as u64);
         let is_plain = |row: &&Row| !matches!(row.kind, Kind::Rounded(_));
         let size: usize = self.rows.iter().filter(is_plain).map(|row| row.arcs().len()).sum();
-        let most_arcs = (ZERO_HALF_SHARE * size as f64) as usize;
+        let most_arcs = ((k!("ZERO_HALF_SHARE", ZERO_HALF_SHARE) as f64) * size as f64) as usize;
         let rows: Vec<_> = others.chain(&tight).collect();
         zero_half::violated_cuts(&rows, (values, &pools), most_arcs, random, effort)
     }

@@ -47,6 +47,7 @@ impl Stretch {
             digraph,
             chains: chains.as_ref()?,
             rows: &[],
+            tight: &[],
             values,
             creep,
             enough_for_spare,

@@ -90,6 +90,9 @@ impl Rounding {
         held: &mut dyn Incumbent,
         effort: &mut Effort,
     ) {
+        if k!("LPONLY", 0) > 0.0 {
+            return;
+        }
         if relaxation.threads(effort) > 1 && self.beside.is_none() {
             self.beside =
                 Some((graph.clone().into(), Found(Arc::new(Mutex::new((held.tree(), held.cutoff()))))));
@@ -157,13 +160,13 @@ impl Rounding {
             self.support.heuristic.at_once().run(Input { relaxation, ..input }, held, effort);
         }
         self.patches.earned += work;
-        let is_earned = rivals.all.has_long_chains()
+        let is_earned = rivals.all.has_long_chains() && k!("EARN", 0) == 0.0
             || self.patches.heuristic.is_earned(self.patches.earned / ENDGAME_TREE_FACTOR);
         if self.needs_patches(graph, &rivals.all) && is_earned {
             self.patches.earned = 0;
             self.patches.heuristic.run(input, held, effort);
         }
-        if (cutoff.saturating_sub(held.cutoff()) as f64) < ENDGAME_PATCHED_SHARE * gap {
+        if (cutoff.saturating_sub(held.cutoff()) as f64) < ENDGAME_PATCHED_SHARE * gap && (k!("ESUP", 0) == 0.0 || !rivals.all.has_long_chains()) {
             self.support.heuristic.at_once().run(input, held, effort);
         }
     }

@@ -51,7 +51,7 @@ impl Heuristic for Patches {
         self.settings.uses(Technique::Heuristics)
             && self.settings.uses(Technique::LpSupport)
             && self.is_earned(earned)
-            && relaxation.shortfall < PATCH_SHORTFALLS[usize::from(self.passes > 0)]
+            && relaxation.shortfall < [k!("PFIRST", 0.02), k!("PNEXT", 0.002)][usize::from(self.passes > 0)]
             && (relaxation.has_focused() || relaxation.saddle_value + 0.5 < cutoff as f64)
     }
 
@@ -72,7 +72,7 @@ impl Heuristic for Patches {
             relaxation.windows(graph, tree, Extent { tolerance, most_streets }, self.passes)
         };
         let (first, mut near) =
-            (best.cost, windows(&best, PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]));
+            (best.cost, windows(&best, k!("PTOL", 1) * PATCH_TOLERANCES[usize::from(relaxation.has_its_cuts())]));
         near.retain(|window| is_long || window.own.len() >= PATCH_FEWEST_STREETS);
         let best = self.patch(input, best, near, effort);
         // The tree may cross a river at one end of the town, and the LP at the other.
@@ -82,7 +82,7 @@ impl Heuristic for Patches {
         let work = effort.spent() - before;
         tracing::trace!(work, near = first - second, far = second - best.cost, "patches");
         self.misses = if best.cost < first { 0 } else { self.misses + 1 };
-        self.pause = work.saturating_mul(2u64.saturating_pow(self.misses));
+        self.pause = (work * k!("PPAUSE", 1) as u64).saturating_mul(2u64.saturating_pow(self.misses));
         held.offer(best);
     }
 }
@@ -111,7 +111,7 @@ impl Patches {
         effort: &mut Effort,
     ) -> Vec<(usize, Vec<EdgeId>)> {
         let settings = self.settings.without([Technique::LpSupport]).with_assurance(Assurance::Plain);
-        let work_per_edge = PATCH_WORK_PER_EDGE[usize::from(relaxation.has_long_chains())];
+        let work_per_edge = (k!("PWORK", 1) * PATCH_WORK_PER_EDGE[usize::from(relaxation.has_long_chains())] as f64) as u64;
         let queue = Mutex::new(0..patchwork.count());
         let shares = effort.share(0..effort.threads().min(patchwork.count()), |_, effort| {
             let (mut solved, mut work) = (vec![], 0);

@@ -120,7 +120,7 @@ impl Endgame {
         self.whole.relaxation.values.iter_mut().for_each(|value| *value = f64::from(*value as f32));
         let (edges, count) = (self.whole.relaxation.digraph.edge_count() as u64, cores.len().max(1) as f64);
         let little = allowed / (20.0 + 4.0 * count);
-        let budget = (CASES_WORK_PER_EDGE * edges).max(CASES_LEAST_WORK);
+        let budget = ((k!("CASES_WORK_PER_EDGE", CASES_WORK_PER_EDGE) as u64) * edges).max(CASES_LEAST_WORK);
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
         Pass::new(cores, Goal { much, little, budget: budget * u64::from(u32::from(!self.is_wide()) + idle) })
     }

@@ -110,6 +110,7 @@ impl Tip {
                 return;
             }
             let (Rounds { count, least, last: [gap, before] }, spent) = (rounds, effort.spent());
+            own.steps.gap = least;
             let scale = least / own.steps.typical_dual;
             own.creep = (PLACE_SCALED_CREEP * scale).min(own.creep).clamp(LEAST_CREEP, LP_SMALL_CREEP);
             let most = (PLACE_SCALED_DUAL_SHARE * scale).min(1.0);
@@ -121,6 +122,7 @@ impl Tip {
             own.rows.retain(|row| !row.arcs().iter().any(|&arc| own.digraph.is_stand_in(arc)));
             own.move_strays();
             let [gap, guess] = own.ledger().gaps();
+            if k!("SHOWTIP", 0) > 0.0 { tracing::trace!(depth = self.depth, count, gap = gap as f32, guess = guess as f32, share = own.steps.dual_share as f32, creep = own.creep as f32, short = own.shortfall as f32, size = own.size(), work = (effort.spent() - spent) / 1000000, "tip"); }
             let least = least.min(gap);
             rounds = Rounds { count: count + 1, least, last: [gap, guess] };
             // New cuts first lower a bound.
@@ -128,7 +130,7 @@ impl Tip {
                 (self.gap, self.relaxation) = (gap, own.clone());
             }
             self.guess = guess.min(least);
-            if rounds.count >= fewest && guess > least / 2.0 && guess > CASES_ROUND_LEAVES * before {
+            if rounds.count >= fewest && guess > least / 2.0 && guess > (k!("CASES_ROUND_LEAVES", CASES_ROUND_LEAVES) as f64) * before {
                 break State::Settled;
             }
         };

@@ -40,7 +40,7 @@ impl Small<'_> {
     }
 
     fn may_split(&self, goal: Goal) -> bool {
-        goal.budget > 0 && (self.place.is_ripe || self.place.rows.len() <= CASES_MOST_UNRIPE_ROWS)
+        goal.budget > 0 && (self.place.is_ripe || self.place.rows.len() <= (k!("CASES_MOST_UNRIPE_ROWS", CASES_MOST_UNRIPE_ROWS) as usize))
     }
 
     /// Says whether the visit goes on.

@@ -89,7 +89,7 @@ impl CutLp {
         self.aim.iter().zip(&self.digraph.alive).map(|(&has, &alive)| f64::from(has && alive)).collect()
     }
 
-    pub(super) fn ledger(&self) -> Ledger<'_> {
+    pub(in crate::lp) fn ledger(&self) -> Ledger<'_> {
         let mut reduced = reduced_costs(&self.digraph.costs, &self.rows);
         reduced.iter_mut().zip(self.steps.frozen_duals()).for_each(|(reduced, paid)| *reduced -= paid);
         let Self { digraph, rows, aim, values, .. } = self;
@@ -106,7 +106,7 @@ impl Search {
 
 impl Whole {
     pub fn new(original: &CutLp) -> Self {
-        let relaxation = CutLp {
+        let mut relaxation = CutLp {
             rows: original.rows.clone(),
             sweeping: None,
             spell: None,
@@ -115,6 +115,7 @@ impl Whole {
             creep: original.creep.min(LP_SMALL_CREEP),
             ..original.without_rows()
         };
+        relaxation.steps.gap = 0.0;
         Self {
             tails: tails(&original.digraph, original.chains.as_deref()),
             relaxation,

@@ -57,7 +57,7 @@ impl CutLp {
         let is_much_left =
             self.digraph.edge_count() as f64 > SWEEP_ENDGAME_EDGE_SHARE * self.digraph.costs.len() as f64;
         self.is_swept_out() && is_much_left
-            || self.is_well_swept() && self.last_gap < SWEEP_ENDGAME_GAP * self.usual_size()
+            || self.is_well_swept() && self.last_gap < (k!("SWEEP_ENDGAME_GAP", SWEEP_ENDGAME_GAP) as f64) * self.usual_size()
     }
 
     /// What flows take the values to be. They would otherwise fetch each sink's last bit from afar.
@@ -89,7 +89,7 @@ impl CutLp {
         let Some((mut mesh, mut runs)) = is_due.then(|| self.take_mesh(effort)).flatten() else {
             return false;
         };
-        let (all, size) = (SWEEP_RUNS_PER_ROUND << u32::from(self.rounds == 0), self.usual_size());
+        let (all, size) = ((k!("SWEEP_RUNS_PER_ROUND", SWEEP_RUNS_PER_ROUND) as u32) << u32::from(self.rounds == 0), self.usual_size());
         while runs < all && !effort.interrupted() {
             // They need values with little noise.
             let is_calm = self.creep < SWEEP_SETTLED_CREEP / 2.0 && runs == SWEEP_ZERO_HALF_RUN;
@@ -105,7 +105,7 @@ impl CutLp {
                 clock.seek_cuts(&mut mesh, &mut self.random, effort);
             }
             clock.run(&mut mesh, effort);
-            (self.creep, runs) = (self.creep * SWEEP_CREEP_FACTOR, runs + 1);
+            (self.creep, runs) = (self.creep * (k!("SWEEP_CREEP_FACTOR", SWEEP_CREEP_FACTOR) as f64), runs + 1);
             if runs < all && effort.spent() > until {
                 self.sweeping =
                     Some(Sweeping { runs, mesh: Some(mesh), known: self.rows.len(), ..Sweeping::default() });
@@ -126,9 +126,9 @@ impl CutLp {
             && let Some(Ahead { is_wanted, task }) = &sweeping.ahead
         {
             is_wanted.store(true, Relaxed);
-            let (mesh, work) = lock(task).wait(&|| effort.interrupted())?;
-            (sweeping.mesh, sweeping.ahead, sweeping.runs) = (Some(mesh), None, 1);
-            self.creep *= SWEEP_CREEP_FACTOR;
+            let (mesh, work, runs) = lock(task).wait(&|| effort.interrupted())?;
+            (sweeping.mesh, sweeping.ahead, sweeping.runs) = (Some(mesh), None, runs);
+            self.creep *= k!("SWEEP_CREEP_FACTOR", SWEEP_CREEP_FACTOR).powi(runs as i32);
             effort.spend(work);
         }
         Some(())
@@ -161,19 +161,24 @@ impl CutLp {
             |_| [mesh.widths(1.0, 0.0), mesh.widths(1.0 + leeway, widening)],
         );
         let mut sweeping = Sweeping { known: rows.len(), widths: Some(widths), ..Sweeping::default() };
-        if effort.threads() > 2 && self.creep >= SWEEP_LAST_CREEP && SWEEP_MOST_RUNS_AHEAD > 0 {
-            let (clock, mut random) =
+        if effort.threads() > 2 && self.creep >= SWEEP_LAST_CREEP && (k!("SWEEP_MOST_RUNS_AHEAD", SWEEP_MOST_RUNS_AHEAD) as u32) > 0 {
+            let (mut clock, mut random) =
                 (Clock { creep: self.creep, size }, Pcg64Mcg::from_rng(&mut self.random));
             let (is_wanted, threads) = (Arc::new(AtomicBool::new(false)), effort.threads());
             let flag = is_wanted.clone();
             let task = Background::start(move |stop| {
                 let stopped = || stop.load(Relaxed);
                 let effort = &mut Effort::new(u64::MAX, &stopped).on_threads(threads);
-                for _ in (0..SWEEP_MOST_RUNS_AHEAD).take_while(|&run| run == 0 || !flag.load(Relaxed)) {
+                let mut runs = 0;
+                for run in (0..(k!("SWEEP_MOST_RUNS_AHEAD", SWEEP_MOST_RUNS_AHEAD) as u32)).take_while(|&run| run == 0 || !flag.load(Relaxed)) {
                     clock.seek_cuts(&mut mesh, &mut random, effort);
                     clock.run(&mut mesh, effort);
+                    if run < k!("COUNTED", 1) as u32 {
+                        runs += 1;
+                        clock.creep *= if k!("COUNTED", 1) > 1.0 { SWEEP_CREEP_FACTOR } else { 1.0 };
+                    }
                 }
-                (mesh, effort.spent())
+                (mesh, effort.spent(), runs)
             });
             sweeping.ahead = Some(Ahead { is_wanted, task: Mutex::new(task) });
         } else {
