@@ -3,6 +3,8 @@
 //! Start at [`Instance`]. Its `presolve` gives each piece to `schedule`, which picks among the reductions and the
 //! methods of proof, and leaves a `plan` of parts for [`branch`] to search. `layering.rs` lists the modules in order.
 
+#[macro_use]
+mod knob;
 mod allowance;
 mod aside;
 mod bitmap;

@@ -8,7 +8,7 @@ use crate::graph::{Edge, EdgeId, Graph, Neighbour, Role, Vertex};
 use crate::heuristic::{self, Tree};
 use crate::nested::NewSolver;
 use crate::tuning::{
-    MESH_FEWEST_EDGES, MESH_VERTICES_PER_TERMINAL, MESH_WIDEST_SITE, MOST_RIM_SHARE,
+    MESH_FEWEST_EDGES, MESH_FEWEST_PLAIN_TERMINALS, MESH_LARGE_EDGES, MESH_MOST_EDGES_PER_VERTEX, MESH_VERTICES_PER_TERMINAL, MESH_WIDEST_SITE, MOST_RIM_SHARE,
     REACH_MOST_REDUCED_EDGES, SITES_MOST_EDGES_EACH, SITES_MOST_REDUCED_EDGES, TOWN_FEWEST_EDGES,
     TOWN_MOST_EDGES_PER_CORNER,
 };
@@ -52,6 +52,20 @@ impl Size {
             && self.vertices as f64 >= MESH_VERTICES_PER_TERMINAL * self.terminals as f64
             && 2 * self.narrow_sites > self.terminals
             && self.plain_share() > 0.5
+    }
+
+    /// The same with plain terminals. Its LP is needed only where their full components are too large to be listed.
+    pub fn is_plain_mesh(self) -> bool {
+        self.edges > MESH_LARGE_EDGES && k!("PLAIN", 1) > 0.0
+            && self.edges < MESH_MOST_EDGES_PER_VERTEX * self.vertices
+            && self.vertices as f64 >= MESH_VERTICES_PER_TERMINAL * self.terminals as f64
+            && self.terminals >= MESH_FEWEST_PLAIN_TERMINALS
+            && self.narrow_sites + self.rim_points == 0
+    }
+
+    /// Whether sweeps move its LP's root.
+    pub fn is_swept(self) -> bool {
+        self.is_fine_mesh() || self.is_plain_mesh()
     }
 
     /// The share of the edges that rim points do not account for. The LP works on those alone, and each of the

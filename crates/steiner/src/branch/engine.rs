@@ -11,7 +11,7 @@ use crate::bound::{cover, flow::Flow, parents, star::Stars};
 use crate::evidence::Notes;
 use crate::graph::Graph;
 use crate::part::{Part, Size};
-use crate::tuning::{FLOW_MOST_POTENTIALS, GUESS_FLOW, GUESS_PARENTS_DENSITY, GUESS_SWEEPS_PER_EDGE};
+use crate::tuning::{FLOW_MOST_POTENTIALS, GUESS_FLOW, GUESS_PARENTS_DENSITY, GUESS_SWEEPS_PER_EDGE, GUESS_VIRTUAL_PER_TERMINAL, GUESS_VIRTUAL_START};
 use crate::{Settings, Technique, ladder};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -34,6 +34,10 @@ impl Engine {
     pub fn guess(self, size: Size) -> f64 {
         if self == Self::Cuts && size.is_fine_mesh() {
             return GUESS_SWEEPS_PER_EDGE * size.edges as f64;
+        } else if self == Self::Cuts && size.is_plain_mesh() {
+            // Just behind the virtual edges.
+            let virtual_lp = GUESS_VIRTUAL_START + GUESS_VIRTUAL_PER_TERMINAL * size.terminals as f64;
+            return virtual_lp + k!("PGUESS", 1) * GUESS_SWEEPS_PER_EDGE * size.edges as f64;
         }
         let work = ladder::work_per_edge(self.technique()) * size.edges as f64;
         if self == Self::Cuts { work * size.plain_share() } else { work + self.guess_for_sinks(size) }

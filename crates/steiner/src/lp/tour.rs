@@ -210,7 +210,7 @@ impl Tour<'_> {
                 best.filter(|best| is_apart || share(best) >= nearly_whole(chains, self.creep)).map(feeder);
             Some(Stop { sink, is_spare, rank, source, surplus: None })
         };
-        let share = if digraph.with_prizes.is_some() { SKIM_PRIZE_SHARE } else { SKIM_SINK_SHARE };
+        let share = if digraph.with_prizes.is_some() { (k!("SKIM_PRIZE_SHARE", SKIM_PRIZE_SHARE) as f64) } else { (k!("SKIM_SINK_SHARE", SKIM_SINK_SHARE) as f64) };
         let sample = digraph.sinks.iter().filter(|_| !self.skims || random.random_bool(share));
         let mut stops: Vec<_> = sample.filter_map(stop).collect();
         // These need no test.

@@ -53,7 +53,7 @@ impl Search {
         });
         Self {
             engine,
-            will_catch_up: engine == Engine::Cuts && Size::of(part.graph()).is_fine_mesh(),
+            will_catch_up: engine == Engine::Cuts && Size::of(part.graph()).is_swept(),
             part,
             saved_work: 0,
             pausing: None,

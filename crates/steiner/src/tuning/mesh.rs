@@ -8,6 +8,9 @@ pub(crate) const MESH_VERTICES_PER_TERMINAL: f64 = 4.5;
 pub(crate) const MESH_WIDEST_SITE: usize = 8;
 /// With more edges than this, neither an ascent nor the cheap tests try to prune it. Both are serial.
 pub(crate) const MESH_LARGE_EDGES: usize = 100_000;
+/// A plain mesh is that large and this sparse, and has so many terminals. Fewer would have only cuts round districts.
+pub(crate) const MESH_MOST_EDGES_PER_VERTEX: usize = 3;
+pub(crate) const MESH_FEWEST_PLAIN_TERMINALS: usize = 2000;
 /// The creep at first, its factor after each run, and where the gradient steps take over.
 pub(crate) const SWEEP_FIRST_CREEP: f64 = 0.01;
 pub(crate) const SWEEP_CREEP_FACTOR: f64 = 0.78;

@@ -14,6 +14,8 @@ pub(crate) const SLICE_WORK: u64 = 150_000_000;
 pub(crate) const METHOD_MOST_BYTES: usize = 1 << 30;
 /// So many small items, such as vertices, outweigh handing them to a thread or looking for a stop.
 pub(crate) const ITEMS_PER_TASK: usize = 128;
+/// A long sweep of extensions is shared out in so many leases.
+pub(crate) const EXTENSION_LEASES: usize = 100;
 /// How much work passes between two looks at the interruption flag.
 pub(crate) const WORK_PER_POLL: u64 = 1 << 19;
 /// How often a thread that waits for a pool looks for an interruption.

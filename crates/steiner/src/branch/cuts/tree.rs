@@ -181,7 +181,7 @@ impl BranchAndCut {
     }
 
     fn is_swept(&self, graph: &Graph) -> bool {
-        self.settings.uses(Technique::Sweeps) && Size::of(graph).is_fine_mesh()
+        self.settings.uses(Technique::Sweeps) && Size::of(graph).is_swept()
     }
 
     fn first_relaxation(&self, graph: &Graph, held: &dyn Incumbent, effort: &mut Effort) -> CutLp {
@@ -283,6 +283,10 @@ impl BranchAndCut {
             gap = (dearest as f64 - relaxation.saddle_value) as f32,
             lag = (relaxation.saddle_value - dual.estimate()) as f32,
         );
+        if k!("UNTIL", 0) > 0.0 && relaxation.is_sweeping() {
+            tracing::trace!("GAP {} {}", self.work + effort.spent(), dearest as f64 - dual.estimate());
+            if dearest as f64 - dual.estimate() < k!("UNTIL", 0) || (self.work + effort.spent()) as f64 > 1.1e10 { std::process::exit(0); }
+        }
         held.raise_bound(dual.bound().next_multiple_of(self.divisor));
         if effort.interrupted() {
             return ControlFlow::Break(None);

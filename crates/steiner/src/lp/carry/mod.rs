@@ -166,7 +166,7 @@ impl<'a> Flow<'a> {
         self.open(sink);
         let mut rows = vec![];
         let range = if surplus.is_some() { self.range() } else { usize::MAX };
-        let most = if self.skims { SKIM_CUTS_PER_SINK } else { TOUR_MOST_CUTS_PER_SINK };
+        let most = if self.skims { (k!("SKIM_CUTS_PER_SINK", SKIM_CUTS_PER_SINK) as usize) } else { TOUR_MOST_CUTS_PER_SINK };
         let room =
             if self.chains.are_long() && surplus.is_none() { TOUR_MOST_ARCS_PER_GROUP } else { usize::MAX };
         let has_room = |rows: &[Row]| rows.iter().skip(1).map(|row| row.arcs().len()).sum::<usize>() < room;
@@ -318,7 +318,7 @@ impl<'a> Flow<'a> {
             let is_entered =
                 || !self.chains.are_long() || self.chains.inflow(inlet.vertex, self.values) >= nearly_whole;
             state.is_source |= makes_sources && taken >= units(nearly_whole) && is_entered()
-                || self.skims && taken >= units(SKIM_SOURCE_SHARE);
+                || self.skims && taken >= units((k!("SKIM_SOURCE_SHARE", SKIM_SOURCE_SHARE) as f64));
         }
         self.join(units(nearly_whole));
     }

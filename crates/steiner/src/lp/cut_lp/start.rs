@@ -18,7 +18,7 @@ use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
 
 pub(super) fn chains_of(digraph: &mut Digraph, feeds: bool) -> Option<Chains> {
-    let chains = (digraph.with_prizes.is_some() || 2 * digraph.leaf_count() > digraph.sinks.len())
+    let chains = (digraph.is_swept || digraph.with_prizes.is_some() || 2 * digraph.leaf_count() > digraph.sinks.len())
         .then(|| Chains::new(digraph, feeds))?;
     // The reductions leave each dead end that crosses a rim.
     if chains.are_long() {

@@ -35,7 +35,7 @@ pub(super) struct Ahead {
     /// Has it come back after this run.
     pub(super) is_wanted: Arc<AtomicBool>,
     /// With its work.
-    pub(super) task: Mutex<Background<(Box<MeshLp>, u64)>>,
+    pub(super) task: Mutex<Background<(Box<MeshLp>, u64, u32)>>,
 }
 
 /// A copy goes on from the rows.

@@ -13,12 +13,14 @@ pub(super) struct Cut {
     pub dual: f64,
     /// For how many runs it has had no price.
     pub idle: u8,
+    /// How far its last steps have moved its arcs.
+    pub unrest: f32,
 }
 
 impl Cut {
     pub fn new(sink: Vertex, slots: &[Slot], dual: f64) -> Self {
         let fingerprint = slots.iter().fold(0u64, |sum, &slot| sum.wrapping_add(search::mix(slot.into())));
-        Self { sink, slots: slots.into(), fingerprint, dual, idle: 0 }
+        Self { sink, slots: slots.into(), fingerprint, dual, idle: 0, unrest: 1.0 }
     }
 
     pub fn value(&self, values: &[f32]) -> f32 {

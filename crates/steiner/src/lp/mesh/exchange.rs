@@ -115,7 +115,7 @@ impl MeshLp {
                 own.clear();
                 own.extend(cut.slots.iter().filter_map(|&slot| kept(slots[slot as usize])));
                 tile.cuts
-                    .push(Cut { idle: cut.idle, ..Cut::new(numbers[cut.sink as usize], &own, cut.dual) });
+                    .push(Cut { idle: cut.idle, unrest: cut.unrest, ..Cut::new(numbers[cut.sink as usize], &own, cut.dual) });
                 effort.spend(50 + 4 * cut.slots.len() as u64);
             }
             tile.sinks.iter_mut().zip(old.sinks).for_each(|(sink, old)| sink.1 = old.1);

@@ -110,7 +110,7 @@ impl Queue {
 impl Growth {
     /// Adds the cuts round the sink that are not as wide as `enough`.
     pub fn narrow_cuts(&mut self, graph: (&Mesh, &Widths), sink: Vertex, enough: f32, cuts: &mut Vec<Cut>) {
-        self.grow::<false>(graph, [sink, graph.0.root], GROWTH_VERTICES, None::<fn(_) -> _>);
+        self.grow::<false>(graph, [sink, graph.0.root], (k!("GROWTH_VERTICES", GROWTH_VERTICES) as usize), None::<fn(_) -> _>);
         cuts.extend((0..GROWTH_MOST_CUTS).map_while(|_| self.narrowest_cut(graph.0, sink, enough)));
     }
 

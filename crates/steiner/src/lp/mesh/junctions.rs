@@ -201,7 +201,7 @@ impl Junctions {
                 levels.raise(&spoke.inward, &rise);
                 levels.raise(&spoke.outward, &onward);
             }
-            bundle.is_calm = are_below(&moves, SWEEP_CALM_JUNCTIONS * negligible);
+            bundle.is_calm = are_below(&moves, (k!("SWEEP_CALM_JUNCTIONS", SWEEP_CALM_JUNCTIONS) as f32) * negligible);
             work += 4 * LANES * bundle.degree;
         }
         work as u64

@@ -23,8 +23,9 @@ impl MeshLp {
         let levels = Levels::new(cells);
         effort.share(&mut *tiles, |tile, effort| {
             tile.junctions.begin(factor);
-            effort.spend(tile.fill_sweep(mesh, levels, stiffness));
+            effort.spend(tile.fill_sweep(mesh, levels, stiffness, negligible));
         });
+        let before = effort.spent();
         // No thread waits for a sweep to end, so one that comes late, or loses its core, holds up only its tile.
         let (shared, next) = (Vec::from_iter(tiles.iter_mut().map(Mutex::new)), AtomicUsize::new(0));
         effort.share(0..effort.threads().min(shared.len()), |_, effort| {
@@ -40,6 +41,10 @@ impl MeshLp {
                 }
             }
         });
+        if k!("SHOW", 0) > 0.0 {
+            let sum = |t: f32| tiles.iter().map(|it| it.cuts.iter().filter(|c| c.unrest < t * negligible).count()).sum::<usize>() / 1000;
+            tracing::trace!(calm = ?[1.0, 3.0, 10.0, 30.0, 100.0, 1e9].map(sum), work = (effort.spent() - before) / 1000000, negligible, "run");
+        }
         let parts = mesh.tiles().zip(mesh.split(values)).zip(mesh.split(tightness));
         effort.share(tiles.iter_mut().zip(parts), |(tile, ((heads, values), tightness)), effort| {
             let slots = mesh.span(heads);
@@ -99,7 +104,7 @@ impl Tile {
     }
 
     /// Merges equal cuts. A dear arc sits the run out, and one that costs nothing stays at 1. Returns the work.
-    fn fill_sweep(&mut self, mesh: &Mesh, levels: Levels, stiffness: f64) -> u64 {
+    fn fill_sweep(&mut self, mesh: &Mesh, levels: Levels, stiffness: f64, negligible: f32) -> u64 {
         let Self { cuts, others, sweep, padding, .. } = self;
         cuts.sort_by_key(|cut| (cut.slots.len(), cut.fingerprint));
         cuts.dedup_by(|cut, first| {
@@ -112,7 +117,13 @@ impl Tile {
         sweep.clear(*padding);
         let hopeless = SWEEP_HOPELESS_COST;
         let (plays, mut own, mut work) = (|slot: Slot| levels.of(slot) > -hopeless, vec![], 0);
-        for (row, cut) in (0..).zip(&*cuts) {
+        let calm = k!("ACT", 0) as f32 * negligible;
+        let those = |are_calm: bool| (0..).zip(&*cuts).filter(move |(_, cut)| (cut.unrest < calm) == are_calm);
+        let mut is_first = true;
+        for (row, cut) in those(false).chain(those(true)) {
+            if cut.unrest < calm && std::mem::take(&mut is_first) && k!("CLOSE", 1) > 0.0 {
+                sweep.close_all();
+            }
             own.resize(cut.slots.len(), 0);
             let mut count = 0;
             for &slot in &cut.slots {
@@ -157,9 +168,12 @@ impl Tile {
     fn take_duals(&mut self, stiffness: f64) {
         let Self { cuts, others, sweep, .. } = self;
         let count = cuts.len();
-        sweep.changes().for_each(|(row, change)| {
+        sweep.changes().for_each(|(row, change, unrest)| {
             let (dual, idle) = match cuts.get_mut(row as usize) {
-                Some(cut) => (&mut cut.dual, &mut cut.idle),
+                Some(cut) => {
+                    cut.unrest = unrest;
+                    (&mut cut.dual, &mut cut.idle)
+                }
                 None => {
                     let row = &mut others[row as usize - count];
                     (&mut row.dual, &mut row.idle)

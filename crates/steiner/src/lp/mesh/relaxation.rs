@@ -92,7 +92,7 @@ impl MeshLp {
         cuts.sort_by_cached_key(|cut| (random.random::<f64>() / merit(cut)).to_bits());
         let (queue, work) = (Mutex::new(cuts.iter()), AtomicU64::new(0));
         // Dead edges count too, since the last of the gap lies along these cuts.
-        let budget = MENDING_WORK_PER_EDGE * mesh.slots.len() as u64 / 2;
+        let budget = (k!("MENDING_WORK_PER_EDGE", MENDING_WORK_PER_EDGE) as u64) * mesh.slots.len() as u64 / 2;
         effort.share(growths, |growth, effort| {
             let (mut mender, mut mended) = (Mender::new(mesh, widths, growth), vec![]);
             while work.fetch_add(mender.work, Relaxed) < budget

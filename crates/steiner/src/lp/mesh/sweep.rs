@@ -63,7 +63,7 @@ pub(super) struct Sweep {
     slots: [Vec<Slots>; 2],
     /// For each bundle, its rows. And how far their duals can still fall, and have changed.
     rows: Vec<[u32; LANES]>,
-    duals: Vec<[Lanes; 2]>,
+    duals: Vec<[Lanes; 3]>,
     levels: Vec<Lanes>,
     padding: Slot,
     open: [Open; u32::BITS as usize],
@@ -116,8 +116,13 @@ impl Sweep {
         self.singles.push(Single { terms, change: 0.0, plus, minus, rests, is_calm: terms.dual > 0.0 });
     }
 
-    pub fn finish(&mut self) {
+    /// Later cuts share no bundle with earlier ones.
+    pub fn close_all(&mut self) {
         (0..self.open.len()).for_each(|place| self.close(place));
+    }
+
+    pub fn finish(&mut self) {
+        self.close_all();
         let singles = self.singles.iter().map(|single| (single.plus + single.minus) as usize);
         let longest = self.bundles.iter().map(|bundle| bundle.length).chain(singles).max();
         self.levels.resize(longest.unwrap_or(0), Lanes::default());
@@ -134,7 +139,7 @@ impl Sweep {
             return;
         }
         self.bundles.push(Bundle { length: slots.len(), is_calm: false });
-        self.duals.push([Lanes(from_fn(|lane| terms.get(lane).map_or(0.0, |it| it.dual))), Lanes::default()]);
+        self.duals.push([Lanes(from_fn(|lane| terms.get(lane).map_or(0.0, |it| it.dual))), Lanes::default(), Lanes::default()]);
         self.rows.push(from_fn(|lane| terms.get(lane).map_or(NO_ROW, |terms| terms.row)));
         slots.as_flattened().iter().for_each(|&slot| marks[slot as usize % MARKS] &= !(1 << place));
         self.slots[0].append(slots);
@@ -142,31 +147,33 @@ impl Sweep {
     }
 
     /// Each row, and the change of its dual. That is `None` if it ends at 0.
-    pub fn changes(&self) -> impl Iterator<Item = (u32, Option<f32>)> {
-        let lanes = self.rows.iter().zip(&self.duals).flat_map(|(rows, [room, change])| {
-            (0..LANES).map(|lane| (rows[lane], room.0[lane], change.0[lane]))
+    pub fn changes(&self) -> impl Iterator<Item = (u32, Option<f32>, f32)> {
+        let lanes = self.rows.iter().zip(&self.duals).flat_map(|(rows, [room, change, unrest])| {
+            (0..LANES).map(|lane| (rows[lane], room.0[lane], change.0[lane], unrest.0[lane]))
         });
-        let singles = self.singles.iter().map(|it| (it.terms.row, it.terms.dual, it.change));
+        let singles = self.singles.iter().map(|it| (it.terms.row, it.terms.dual, it.change, 0.0));
         let all = lanes.filter(|lane| lane.0 != NO_ROW).chain(singles);
-        all.map(|(row, room, change)| (row, (room > 0.0).then_some(change)))
+        all.map(|(row, room, change, unrest)| (row, (room > 0.0).then_some(change), unrest))
     }
 
     /// Returns its work. Long cuts come in nests that differ little, so each sits out most turns.
     #[inline(always)]
     pub fn pass<S: Simd>(&mut self, simd: S, turn: usize, all: Levels, negligible: f32) -> u64 {
         let (all, zero) = (all.checked(), Wide::splat(simd, 0.0));
+        let (decay, calm, period) = (k!("DECAY", 0.7) as f32, k!("CALM", 50) as f32, k!("PERIOD", 4) as usize - 1);
         let (mut blocks, mut left) = (0, &self.slots[0][..]);
-        for (place, (bundle, [room, change])) in self.bundles.iter_mut().zip(&mut self.duals).enumerate() {
+        for (place, (bundle, [room, change, unrest])) in self.bundles.iter_mut().zip(&mut self.duals).enumerate() {
             let slots = left.split_off(..bundle.length).unwrap_or_default();
-            if bundle.is_calm && !(turn + place).is_multiple_of(SWEEP_CALM_PERIOD) {
+            if bundle.is_calm && (turn + place) & period != 0 {
                 continue;
             }
             let (levels, one) = (gather(all, slots, &mut self.levels), Wide::splat(simd, 1.0));
             let ([sum, used], least) = (tally(simd, levels, zero), zero - room.get(simd));
             let step = ((one - sum) / used.max(one)).max(least);
             let moves = step.max(zero - step) * used.max(one);
+            unrest.set(moves.max(Wide::splat(simd, decay) * unrest.get(simd)));
             (bundle.is_calm, blocks) =
-                (are_below(simd, moves, SWEEP_CALM_CUTS * negligible), blocks + slots.len());
+                (are_below(simd, moves, calm * negligible), blocks + slots.len());
             if are_below(simd, moves, negligible) {
                 continue;
             }

@@ -3,7 +3,7 @@
 
 use super::prober::{Edit, Prober};
 use crate::share::lock;
-use crate::tuning::ITEMS_PER_TASK;
+use crate::tuning::{EXTENSION_LEASES, ITEMS_PER_TASK};
 use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -13,13 +13,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 pub(super) struct Stretches {
     probers: Vec<Mutex<Option<Prober>>>,
     left: Mutex<Vec<Range<usize>>>,
+    /// The most items that a thread takes in a round. Each round has to wake the threads again.
+    lease: usize,
 }
 
 impl Stretches {
     pub fn new(items: usize) -> Self {
         let mut stretches = vec![0..0; rayon::current_num_threads()];
         stretches[this_thread()] = 0..items;
-        Self { probers: stretches.iter().map(|_| Mutex::default()).collect(), left: Mutex::new(stretches) }
+        Self {
+            probers: stretches.iter().map(|_| Mutex::default()).collect(),
+            left: Mutex::new(stretches),
+            lease: ITEMS_PER_TASK.max(items / EXTENSION_LEASES),
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -64,7 +70,7 @@ impl Stretches {
             stretches[own] = middle..std::mem::replace(&mut longest.end, middle);
         }
         let Range { start, end } = stretches[own];
-        stretches[own].start = end.min(start + ITEMS_PER_TASK);
+        stretches[own].start = end.min(start + self.lease);
         start..stretches[own].start
     }
 }

@@ -36,7 +36,7 @@ impl Heuristic for Paths {
     /// A round takes so little on some graphs that it cannot afford this each time.
     fn is_due(&self, input: Input, _: Cost) -> bool {
         let is_early = input.relaxation.is_along_streets() && input.relaxation.shortfall > STREETS_SHORTFALL;
-        (self.calls == 0 || !is_early)
+        (self.calls == 0 || !is_early) && !(input.relaxation.is_well_swept() && self.calls >= k!("MPATHS", 1000) as usize)
             && input.earned >= LP_WORK_PER_ROUNDING * WORK_PER_VISIT * input.graph.edges().len() as u64
     }
 

@@ -57,7 +57,7 @@ impl CutLp {
         let is_much_left =
             self.digraph.edge_count() as f64 > SWEEP_ENDGAME_EDGE_SHARE * self.digraph.costs.len() as f64;
         self.is_swept_out() && is_much_left
-            || self.is_well_swept() && self.last_gap < SWEEP_ENDGAME_GAP * self.usual_size()
+            || self.is_well_swept() && self.last_gap < (k!("SWEEP_ENDGAME_GAP", SWEEP_ENDGAME_GAP) as f64) * self.usual_size()
     }
 
     /// What flows take the values to be. They would otherwise fetch each sink's last bit from afar.
@@ -67,7 +67,7 @@ impl CutLp {
 
     /// By how much a row about one vertex must be violated to be added.
     pub(super) fn vertex_margin(&self) -> f64 {
-        if self.is_sweeping() { SWEEP_FLOW_LEEWAY * self.creep.sqrt() } else { self.creep / 8.0 }
+        if self.is_sweeping() { (k!("SWEEP_FLOW_LEEWAY", SWEEP_FLOW_LEEWAY) as f64) * self.creep.sqrt() } else { self.creep / 8.0 }
     }
 
     /// A round, or the rest of one: flows, some runs with cheaper searches between them, and a supple run, in which the
@@ -86,10 +86,16 @@ impl CutLp {
             self.add(violated);
         }
         let is_due = matches!(self.round, Round::Separated(_));
+        let is_fresh = self.widened_values().is_some();
         let Some((mut mesh, mut runs)) = is_due.then(|| self.take_mesh(effort)).flatten() else {
             return false;
         };
-        let (all, size) = (SWEEP_RUNS_PER_ROUND << u32::from(self.rounds == 0), self.usual_size());
+        let (all, size) = (if self.rounds == 0 { k!("FIRST", 8) as u32 } else { k!("SWEEP_RUNS_PER_ROUND", SWEEP_RUNS_PER_ROUND) as u32 }, self.usual_size());
+        if is_fresh && self.rounds > 1 {
+            let floor = k!("FLOOR", 0) * (self.last_gap / size / self.digraph.sinks.len() as f64).powi(2);
+            tracing::trace!(floor, self.creep, size, "clock");
+            self.creep = self.creep.max(floor.min(self.creep / k!("SWEEP_CREEP_FACTOR", SWEEP_CREEP_FACTOR).powf(0.6 * all as f64)));
+        }
         while runs < all && !effort.interrupted() {
             // They need values with little noise.
             let is_calm = self.creep < SWEEP_SETTLED_CREEP / 2.0 && runs == SWEEP_ZERO_HALF_RUN;
@@ -105,7 +111,7 @@ impl CutLp {
                 clock.seek_cuts(&mut mesh, &mut self.random, effort);
             }
             clock.run(&mut mesh, effort);
-            (self.creep, runs) = (self.creep * SWEEP_CREEP_FACTOR, runs + 1);
+            (self.creep, runs) = (self.creep * (k!("SWEEP_CREEP_FACTOR", SWEEP_CREEP_FACTOR) as f64), runs + 1);
             if runs < all && effort.spent() > until {
                 self.sweeping =
                     Some(Sweeping { runs, mesh: Some(mesh), known: self.rows.len(), ..Sweeping::default() });
@@ -126,9 +132,9 @@ impl CutLp {
             && let Some(Ahead { is_wanted, task }) = &sweeping.ahead
         {
             is_wanted.store(true, Relaxed);
-            let (mesh, work) = lock(task).wait(&|| effort.interrupted())?;
-            (sweeping.mesh, sweeping.ahead, sweeping.runs) = (Some(mesh), None, 1);
-            self.creep *= SWEEP_CREEP_FACTOR;
+            let (mesh, work, runs) = lock(task).wait(&|| effort.interrupted())?;
+            (sweeping.mesh, sweeping.ahead, sweeping.runs) = (Some(mesh), None, runs);
+            self.creep *= k!("SWEEP_CREEP_FACTOR", SWEEP_CREEP_FACTOR).powi(runs as i32);
             effort.spend(work);
         }
         Some(())
@@ -155,25 +161,30 @@ impl CutLp {
     /// Takes the mesh's values and rows. With threads to spare it goes on while those are judged, which is mostly serial.
     fn end_round(&mut self, mut mesh: Box<MeshLp>, size: f64, effort: &mut Effort) {
         let [leeway, widening] =
-            [SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING].map(|share| share * self.creep.sqrt());
+            [(k!("SWEEP_FLOW_LEEWAY", SWEEP_FLOW_LEEWAY) as f64), (k!("SWEEP_FLOW_WIDENING", SWEEP_FLOW_WIDENING) as f64)].map(|share| share * self.creep.sqrt());
         let (rows, [values, widths]) = effort.beside(
             |effort| mesh.rows(&self.digraph, effort),
             |_| [mesh.widths(1.0, 0.0), mesh.widths(1.0 + leeway, widening)],
         );
         let mut sweeping = Sweeping { known: rows.len(), widths: Some(widths), ..Sweeping::default() };
-        if effort.threads() > 2 && self.creep >= SWEEP_LAST_CREEP && SWEEP_MOST_RUNS_AHEAD > 0 {
-            let (clock, mut random) =
+        if effort.threads() > 2 && self.creep >= SWEEP_LAST_CREEP && (k!("SWEEP_MOST_RUNS_AHEAD", SWEEP_MOST_RUNS_AHEAD) as u32) > 0 {
+            let (mut clock, mut random) =
                 (Clock { creep: self.creep, size }, Pcg64Mcg::from_rng(&mut self.random));
             let (is_wanted, threads) = (Arc::new(AtomicBool::new(false)), effort.threads());
             let flag = is_wanted.clone();
             let task = Background::start(move |stop| {
                 let stopped = || stop.load(Relaxed);
                 let effort = &mut Effort::new(u64::MAX, &stopped).on_threads(threads);
-                for _ in (0..SWEEP_MOST_RUNS_AHEAD).take_while(|&run| run == 0 || !flag.load(Relaxed)) {
+                let mut runs = 0;
+                for run in (0..(k!("SWEEP_MOST_RUNS_AHEAD", SWEEP_MOST_RUNS_AHEAD) as u32)).take_while(|&run| run == 0 || !flag.load(Relaxed)) {
                     clock.seek_cuts(&mut mesh, &mut random, effort);
                     clock.run(&mut mesh, effort);
+                    if run < k!("COUNTED", 1) as u32 {
+                        runs += 1;
+                        clock.creep *= if k!("COUNTED", 1) > 1.0 { SWEEP_CREEP_FACTOR } else { 1.0 };
+                    }
                 }
-                (mesh, effort.spent())
+                (mesh, effort.spent(), runs)
             });
             sweeping.ahead = Some(Ahead { is_wanted, task: Mutex::new(task) });
         } else {
