@@ -71,7 +71,10 @@ def test_a_variant_of_pieces_is_attached_in_pieces(page, lab, country):
     head, _, file = reply.body().partition(b"\n")
     assert "file" not in json.loads(head) and b"instance-in-pieces" in file
     (variant := country.with_name("variant.stp")).write_bytes(file)
-    lab.run("submit", variant, "--wait")
+    # The page stays with the job that it first showed.
+    expect(page.locator("#job-name")).to_have_text("country")
+    second = lab.run("submit", variant, "--wait")["job"]
+    page.click(f'a[href="#job={second}"]')
     expect(page.locator("#job-name")).to_have_text("variant")
     eventually(lambda: page.input_value("#compare-with") == job)
     expect(page.locator("#difference")).to_contain_text("in cost, proved")
