@@ -636,3 +636,15 @@ These are the changes from 550fb3df to 0f3d04a4. A model that wrote none of them
 | The property in `unsaid.rs`, which now accepts a question | Outdated | Yes, if the question names the very column that was added |
 | Two tests of Python's missing weights | They demanded a guess and a warning | Stricter: they demand an error |
 | The page's messages, the simulator's `needs`, the spatial index and the size of a file | Outdated, or moved | Yes. One line of the page is matched in part, and another test has the whole of it |
+
+## After 898ca383
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Three tests of a retry across an upgrade | Outdated: such a ticket is now refused | Yes against twins. But one also showed that a retry finds its job at an empty peer and once it is forgotten, and that other parameters make another job. `tests/outside/plans.py` now shows that, within one release |
+| `a_peer_that_was_away_finds_the_job_of_a_ticket_or_refuses` | Its request is gone | Yes, for the half that is left |
+| The eight tests of the seal | Moved | Yes: all are there by name |
+| Areas' planners that die in turn, and a successor's names | Outdated: there are no rounds | Stricter: more seeds, and ten deaths must follow a bound. That count rests on attempts that run out of time, so it may vary with the load |
+| Districts' sealed cuts, now tallies | Outdated | Yes: it holds the sum against brute force |
+| A few `Bing` among blanks under `source` | No | It now wants a refusal, which is safer. Half a column of them still needs no flag |
+| Python's Ed25519 and BLAKE3 | Their code is gone | Yes for signatures. The vectors of BLAKE3 went with it |
