@@ -63,7 +63,7 @@ In 16 imported towns with capacities, among them reaches, variants, a curve and 
 | 621ab349 | 83610000: 1,377 | 83620000: 1,191 | Nothing |
 | f062a2fd | 83710000: 952 | 83720000: 700 | One rejection, and no wrong answer |
 
-**The rejection is open.** On seed 83720150, with 216 vertices, costs near their limit and seven techniques off, presolve claimed 577749659650207694 where the checker saw 0. The solver then went on without its cut LP. The cause is not known.
+**The rejection is open.** On seed 83720150, with 216 vertices, costs near their limit and seven techniques off, presolve claimed 577749659650207694 where the checker saw 0. The solver then went on without its cut LP, and proved the right optimum. It does so in four runs of four, also at 621ab349, and in none at 898ca383 or in 0.5. The cause is not known.
 
 ## Schemas that `import` does not list
 
