@@ -566,6 +566,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
+| [The checker rejects a bound of the cut LP on a graph with huge costs](a-bound-near-the-largest-cost-is-rejected.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [A large site keeps a country's file from its own gateway](a-large-site-kept-a-file-from-its-gateway.md) | Open |
 | [Beside another user's batch, a map gets only three quarters of its due of large machines](a-map-borrows-too-little-of-a-large-machine.md) | Open |
