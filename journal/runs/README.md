@@ -9,6 +9,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [checks-of-0.6](checks-of-0.6.md) | The promises, the old bugs and the fuzzers, and tries to forge the rules for areas, routes and rings |
 | [second-check-of-0.6](second-check-of-0.6.md) | The same with pieces, districts and the new rings, and this round's promises under faults |
 | [third-check-of-0.6](third-check-of-0.6.md) | The same with capacities and tallies, and a country through the loss of a data centre |
+| [dense-areas-and-a-quarter](dense-areas-and-a-quarter.md) | Dense areas, 100,000 premises and a quarter on 32 cores, before and after fusion |
 | [ten-million-on-one-machine](ten-million-on-one-machine.md) | A country with a longest route, from its files to its plan |
 | [promise-list](promise-list.md) | The 74 promises that those checks cite, and which gives way where they conflict |
 | [scenarios-and-variants](scenarios-and-variants.md) | Every scenario once, and what variants of the known bugs found |
