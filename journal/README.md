@@ -60,6 +60,7 @@ Read these five first:
 | [heirs](heirs.md) | Telling a restart from a snapshot |
 | [one-table-for-the-seal](one-table-for-the-seal.md) | Whose word will do after a blackout, as one table, and what the model found |
 | [less-for-old-programs](less-for-old-programs.md) | Code that only old programs needed, and a shorter manual |
+| [the-manual](the-manual.md) | What left the manual, why cutting gained little, and the promises beside 0.5's |
 
 | The solver | |
 |---|---|

@@ -1,6 +1,6 @@
 # Trying to break the checker's rules of probing
 
-**Problem.** [Probing](../docs/reference/probing.md) gave the checker seven edits and eight deductions at once. Its author's test draws edits at random, and compares one model with the next.
+**Problem.** [Probing](../crates/proof/spec/probing.md) gave the checker seven edits and eight deductions at once. Its author's test draws edits at random, and compares one model with the next.
 That leaves out the step from leaves to clauses and back, and sees a false deduction only if an edit happens to rest on it.
 
 **By reading.** A reviewer who wrote none of it went through each rule for ties, free edges, repeated and unknown vertices, a graph of leaves alone, streets that fall apart, and overflow. No rule was unsound.

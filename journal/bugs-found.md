@@ -9,7 +9,7 @@
 | A test was wrong: it sent SIGTERM a millisecond after starting a peer, before any program can catch it, and demanded a clean exit | lab: `random-kills`, seed 472160180 | `stop` waits until the peer answers `/healthz`, and then demands the same |
 | A peer whose job record was torn never looked at the intact file beside it. With the other copies of the file torn, the job hung for ever though a whole copy existed | sim: seeds 1070, 2528 and 4784 of the first 20,000 | A peer looks at its disk once for every job that it learns of |
 | That fix looked only if the job was running, so a cancelled job hung the same way | sim: seed 1870, at f44e5f5 | It looks whatever the job's state |
-| Rule 9's second gap is wider than our first sketch said. Two of four keepers came back with old disks while the others were down, and a job that was `optimal` read `queued` | sim: seed 16118 of the first 20,000 | None is possible while a blackout may not deadlock: see [the simulator](../docs/internals/simulator.md). The gap is now stated exactly |
+| Rule 9's second gap is wider than our first sketch said. Two of four keepers came back with old disks while the others were down, and a job that was `optimal` read `queued` | sim: seed 16118 of the first 20,000 | None is possible while a blackout may not deadlock: see [the simulator](../crates/sim/README.md). The gap is now stated exactly |
 | A wiped keeper wrote the job to its disk before it had caught up. One more boot made it look like a keeper with an old disk, which others may rely on | Reading the code for the model | The record says whether its keeper has its votes |
 | After a double rescue, two workers of one peer searched the same subtree in step, for a minute. Claims do not tell a peer's own workers apart, and neither was ever ahead | sim: seed 13587, with 87% of the time on new nodes | A peer drops a subtree that one of its workers covers |
 | A worker that had been written off as wedged was never told to abort, and went on after its job had ended | sim: seeds 2333 and 14271 | It is aborted like any other |

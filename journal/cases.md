@@ -8,7 +8,7 @@ To branch instead would repeat the whole map's rounds in every node, and multipl
 
 **Decision.** Cut each place out as a small LP, with the duals of all other rows frozen, and give it a search of its own (`lp/place/`, `lp/cut_lp/by_place.rs`, switch `cases`).
 Each leaf has a dual for the place's rows. The bound gains what the worst leaf gains, and each arc keeps the least reduced cost that any leaf leaves it. Places share no edge, so their
-gains add, and they run on separate threads. The checker takes all this as [cases within one dual](../docs/reference/certificate.md#cases-within-a-dual).
+gains add, and they run on separate threads. The checker takes all this as [cases within one dual](../crates/proof/spec/certificate.md#cases-within-a-dual).
 That dual rules out arcs and is then forgotten, since the gradient steps take only rows of ones. The root gives way as [before](doubt.md), but sooner and with less left.
 
 All figures are single runs on one thread, verified, on a machine so busy that the same run took from 96 to 111 s. Gaps are in hundredths of a unit of cost. `drops` is

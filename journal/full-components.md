@@ -4,7 +4,7 @@
 is ten away, so they stall with half of the graph left. The cut LP then needs minutes. `terrain-demanding` had a gap of 1.1% after 600 s.
 
 **Decision.** List the full components that an optimal tree may have, and keep only their edges (`steiner/components/`). It is Dreyfus and Wagner's
-program, which never passes a terminal and drops each subtree that bottleneck distances can replace for less. [The rules](../docs/reference/arguments.md#full-components)
+program, which never passes a terminal and drops each subtree that bottleneck distances can replace for less. [The rules](../crates/proof/spec/arguments.md#full-components)
 are four lines long. The checker runs them again with code of its own.
 
 | `-demanding` | Edges before | Edges after the degree tests | Labels | Largest subtree |

@@ -77,5 +77,5 @@ tree agree taken for terminals. Most groups then vanish, and the rest falls into
   one corner, drops priced by length, 100 wide groups, 5,000 narrow ones.
 - With `leaves` off, costs of 10^7 and 1 can still stall the LP one unit short, on 78 vertices.
 
-The checker follows all of this ([the rules](../docs/reference/certificate.md#leaves-and-dominance)). Under `--verify` the first three files
+The checker follows all of this ([the rules](../crates/proof/spec/certificate.md#leaves-and-dominance)). Under `--verify` the first three files
 take 0.6, 3.9 and 10 s.

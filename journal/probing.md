@@ -9,7 +9,7 @@ full components all need terminals to hold on to. They left 88 to 98% of the edg
 
 Yet most of such a map is obvious: nobody would leave out a street with twenty houses on it. That can be shown locally. Suppose that a junction is left out.
 Then so is each neighbour from which a branch to it would pay, and each dead end that this leaves, and so on, until some house has no drop left.
-[docs/reference/probing.md](../docs/reference/probing.md) has the rules. A sketch in C++, with no checker and no way back to a tree, had shown what they gain.
+[docs/reference/probing.md](../crates/proof/spec/probing.md) has the rules. A sketch in C++, with no checker and no way back to a tree, had shown what they gain.
 
 ## The design
 

@@ -8,7 +8,7 @@
 - *The checker runs a program of its own, and the witness holds only the choices:* an order of elimination, or the depths that prune. **Chosen.** The price is 1,170 more lines
   in the checker, and that a program which wins is run twice.
 
-**One kind of argument.** An [argument](../docs/reference/arguments.md) bounds a whole graph, and may hold a presolve of its own. That makes a restart's proof one move, and a region's case one argument. The program
+**One kind of argument.** An [argument](../crates/proof/spec/arguments.md) bounds a whole graph, and may hold a presolve of its own. That makes a restart's proof one move, and a region's case one argument. The program
 over a tree decomposition and the joining of regions are one rule, since an edge is a region too.
 
 A program's time cannot be told from the size of its witness. So an argument states its work, the checker stops there, and [the record must be long enough](small-certificates.md) for it.

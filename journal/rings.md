@@ -9,7 +9,7 @@ Unless they say otherwise, times are single runs on one thread of a busy machine
 
 ## The model
 
-A plan is an undirected *core*, with directed trees on it. [The certificate's page](../docs/reference/certificate.md#protected-sites) has the rows. A prototype in floating point chose it:
+A plan is an undirected *core*, with directed trees on it. [The certificate's page](../crates/proof/spec/certificate.md#protected-sites) has the rows. A prototype in floating point chose it:
 
 | 6,000 towns | Protected | Greedy repair above the tree | Best plan above it | Gap | Seconds |
 |---|---|---|---|---|---|

@@ -76,7 +76,7 @@ An argument lists a tree of cuts, and for each leaf some cases with their lemmas
 Why: an optimal tree crosses each boundary in one way. For the cycles, let `F` be its forest and `t` any cost. The edges of `F` below `t` join no two boundary vertices that the bottlenecks below
 `t` do not, so Kruskal's algorithm drops at least as many edges of cost `t` or more from `F` as from the bottlenecks. What is left is a tree of the case.
 
-[docs/reference/arguments.md](../docs/reference/arguments.md) states it. The rule for sides stays there too, for the certificates of 0.2.
+[docs/reference/arguments.md](../crates/proof/spec/arguments.md) states it. The rule for sides stays there too, for the certificates of 0.2.
 
 ## What is not done
 

@@ -1,7 +1,7 @@
 # Showing that the promises hold: simulator, planted flaws, model and fuzzing
 
 **Problem.** The faults that matter are rare orders of events. Real processes give a few hundred faults an hour and no
-replay. [The simulator](../docs/internals/simulator.md) plays a seed in about 18 ms. The bugs that it found are in
+replay. [The simulator](../crates/sim/README.md) plays a seed in about 18 ms. The bugs that it found are in
 [bugs-found.md](bugs-found.md). None gave a wrong cost: they were stalls, wasted work, and one promise stated too widely.
 
 ## Checking a ledger without knowing the solver

@@ -13,7 +13,7 @@ Three runs on 900 cores, each with its limit, its phases and its tail. [What sta
 and ran `gridwise submit FILE... --wait`. Time 0 is that command's start. About every 10 s a random machine lost power, and its peer started again 3 s later. The three that the client knew were spared. Most victims were idle.
 
 The build had no link-time optimisation. Traffic passed through tunnels, which use the machines' own cores. One small solve took 0.37 to 1.07 s on the different machines, and 0.63 on the median one.
-Every tree passed `gridwise check`. The tables are from [`gridwise lab time`](../docs/internals/lab.md#where-the-time-goes).
+Every tree passed `gridwise check`. The tables are from [`gridwise lab time`](../crates/lab/README.md#where-the-time-goes).
 
 A **real quarter** is 20 invented maps of 6,000 towns on a fresh seed, and 20 requests on Aachen, Andorra and Lauf with each tariff changed by up to a quarter. The solver was tuned on those kinds and cities.
 

@@ -24,7 +24,7 @@ the virtual edges and the windows' cells, a few hundred kilobytes, and a success
 ## Why a window is enough
 
 We had thought that a margin must hold two of the largest subtrees everywhere, which was over three times the work. It need only hold those that really cross the border, and the window that they *leave* sees them whole.
-So each window says which of its cells its neighbours must have, and the checker sees that they do ([the rule](../docs/reference/arguments.md#full-components)). A home of 750 towns then has a window of about 1,100.
+So each window says which of its cells its neighbours must have, and the checker sees that they do ([the rule](../crates/proof/spec/arguments.md#full-components)). A home of 750 towns then has a window of about 1,100.
 
 These were weighed and not built.
 

@@ -52,7 +52,7 @@ On `towers` the cuts can cost more than they gain: `towers-900` went from 8 to 2
 
 ## The checker's rule
 
-A dual may bring [inequalities](../docs/reference/certificate.md#inequalities) with it, which its node's descendants inherit: cuts, and halves of sums.
+A dual may bring [inequalities](../crates/proof/spec/certificate.md#inequalities) with it, which its node's descendants inherit: cuts, and halves of sums.
 A half states its own coefficients, and the checker works out the right-hand side that they can have. We first meant to list
 how each arc was rounded. Stating the result needs no such list, and an inequality then takes no more memory than it took bytes.
 

@@ -7,7 +7,7 @@ It waits if its only entry of `--join` is silent. It does not if `--join` is emp
 
 **Cause.** Only the disk, the file and other peers can say that there are more sites. Without all three, the peer has just what the first peer of a new fleet of one site has. That one must take jobs, and its `--join` may name a dead machine.
 
-**Fix.** None is possible. The label is true of the answer. Giving the old peers the new file, as [the guide](../../docs/operating/fleet.md#adding-and-retiring-sites) says, rules it out.
+**Fix.** None is possible. The label is true of the answer. Giving the old peers the new file, as [the guide](../../docs/operating/fleet.md#adding-and-retiring-data-centres) says, rules it out.
 
 **Test.** `nor_does_a_wiped_peer_with_the_old_file`, in `end_to_end/sites.rs`, is expected to fail. Its honest twin is `a_fleet_of_one_site_says_so`.
 

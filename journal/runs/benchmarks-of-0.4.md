@@ -59,7 +59,7 @@ Such virtual machines' speeds can differ by a factor of two. The journal has [th
 
 Each ran on one thread, with a limit of 20 s. A mean is of seconds on the clock. It is geometric and shifted by 1 s, with an unproved run counted as the limit.
 Only 0.4 ran beside the nine regions, which probably favours 0.3.
-`gridwise bench TABLE.csv --suite NAME --time-limit 20` [repeats a row](../../docs/internals/lab.md#the-benchmark).
+`gridwise bench TABLE.csv --suite NAME --time-limit 20` [repeats a row](../../crates/lab/README.md#the-benchmark).
 
 | Suite | Files | 0.3: proved | Mean | 0.4: proved | Mean |
 |---|---|---|---|---|---|

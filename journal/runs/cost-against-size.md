@@ -1,7 +1,7 @@
 # The 30-hour run, and cost against size
 
 **Every figure here is simulated**, on the synthetic tree, at commit 1a08b2e, with one seed a run.
-[The simulator's guide](../../docs/internals/simulator.md#scenarios) says what its two shortcuts bend. No promise broke in any of these runs, but
+[The simulator's guide](../../crates/sim/README.md#scenarios) says what its two shortcuts bend. No promise broke in any of these runs, but
 they do not check every ledger at every step, as the random seeds do.
 
 ## 20 billion nodes on 900 peers, with 60 deaths

@@ -237,7 +237,7 @@ The limit was on CPU time. Times are those of the whole process, reading the fil
 | SCIP-Jack 2.0 | SCIP 8.0.2 with SoPlex 6.0.2, a release build | `scipstp -f FILE` |
 
 The instances are not in this repository. Given a table of them, `gridwise bench TABLE.csv --suite NAME --threads 1`
-repeats Gridwise's side ([how](../../docs/internals/lab.md#the-benchmark)).
+repeats Gridwise's side ([how](../../crates/lab/README.md#the-benchmark)).
 
 **What this does not show.**
 
@@ -354,7 +354,7 @@ on six machines, and proved i640-312 in 406 s through 40 power cuts and a minute
 At the earlier commit c485377, a like fleet proved i640-311, 312, 314 and 315 together in 97 s, and in 127 s under like faults.
 
 Efficiency is against the same solver on one core, and the target is 85%. The journal has
-[every run](real-machines.md), and [lab.md](../../docs/internals/lab.md) says how to repeat them.
+[every run](real-machines.md), and [lab.md](../../crates/lab/README.md) says how to repeat them.
 
 | Real fleet, on shaped links | Commit | Jobs | Efficiency |
 |---|---|---|---|
@@ -411,7 +411,7 @@ The solver was tuned on all these files, but for the seed of `country`.
 | `tariffs` | 60 | 29 of 30 | 1.29 to 1.31 | 29 | **1.42 to 1.49** |
 
 No cost or bound contradicted another run or a known optimum. Each build imported the cities itself, and the three `points` requests are different instances in the two.
-`gridwise bench TABLE.csv --suite NAME --threads 1` [repeats a row](../../docs/internals/lab.md#the-benchmark).
+`gridwise bench TABLE.csv --suite NAME --threads 1` [repeats a row](../../crates/lab/README.md#the-benchmark).
 
 ### The misses
 

@@ -9,7 +9,7 @@ machines lost power and one site was cut off for a minute. The cost was the publ
   [estimate](#choosing-the-job-and-the-rehearsal) was 1.03 billion nodes and about 8 minutes.
 
 Between sites: a 60 ms round trip, 50 Mbit/s for the whole site, and an MTU of 1,500. Twelve clients recorded throughout, with a side job
-every 5 s ([docs/internals/lab.md](../../docs/internals/lab.md#separate-machines), seed 205658131).
+every 5 s ([docs/internals/lab.md](../../crates/lab/README.md#separate-machines), seed 205658131).
 
 **Faults.** From 15 s to 405 s, 36 machines lost power: 292 deaths of peers. They included the peer first submitted to, and each site's
 first gateway. Six machines stayed dead. The others came back after 15 s, seven with empty disks. Site c was cut off from 163 to 223 s.
@@ -79,7 +79,7 @@ machines lost power and one site was cut off for a minute. No promise was broken
 
 Between sites: a 60 ms round trip, 50 Mbit/s for the whole site, and an MTU of 1,500. Inside a site nothing was shaped;
 tunnels, which use the machines' own cores, made its round trip 2 to 6 ms on a smaller such fleet. Eight clients recorded
-from a machine outside the sites, with a side job every 5 s ([docs/internals/lab.md](../../docs/internals/lab.md#separate-machines), seed 1580313151).
+from a machine outside the sites, with a side job every 5 s ([docs/internals/lab.md](../../crates/lab/README.md#separate-machines), seed 1580313151).
 
 **Faults.** From 15 s to 110 s, 36 machines lost power, 12 a site: 285 deaths of peers. Three stayed dead, and the rest
 came back in four waves. Site c was cut off from 38 s to 97 s.

@@ -6,7 +6,7 @@ acknowledged was really fsynced. This run can: its faults drop whatever a machin
 ## The run
 
 Real, at commit f347728. Nine peers in three sites of three, on five virtual machines (two, two and one a site), and a sixth for the clients. Between sites: 50 Mbit/s, an MTU of 1,500, and a measured
-round trip of 62 to 70 ms. It was recorded as [docs/internals/lab.md](../../docs/internals/lab.md#separate-machines) describes, with
+round trip of 62 to 70 ms. It was recorded as [docs/internals/lab.md](../../crates/lab/README.md#separate-machines) describes, with
 [`scenarios/recorded/power-cuts.toml`](../../scenarios/recorded/power-cuts.toml) and seed 2251972591: 12 clients,
 three paced trees, and 8 small side jobs a second.
 

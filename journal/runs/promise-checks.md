@@ -1,7 +1,7 @@
 # The checks of the promises
 
 Each check holds what clients saw against [the promises](../../docs/reference/promises.md), while peers fail under load.
-[The index of tests](../../docs/internals/promise-tests.md#checking-them-all) says how to repeat one.
+[The index of tests](../../tests/README.md#checking-them-all) says how to repeat one.
 
 ## The checks at 8ebede70 and de9550d4
 

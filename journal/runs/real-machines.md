@@ -44,7 +44,7 @@ neither, and put the loss at 1% or less. A [partition](full-scale.md) costs far 
 
 Real, at commit c485377, one run a figure. Eighteen virtual machines of 8 cores (AMD EPYC), six a site. Between sites:
 a 60 ms round trip, 50 Mbit/s for the whole site, and an MTU of 1,500. Six clients recorded from another machine, as in
-[docs/internals/lab.md](../../docs/internals/lab.md#separate-machines).
+[docs/internals/lab.md](../../crates/lab/README.md#separate-machines).
 
 Machines were to be had for only a quarter of an hour, so three fleets of one-thread peers **ran at once on them**:
 3×3 (one peer on each of nine machines), 3×12 (two on each) and 3×30 (five on each). That is at most a peer a core, but

@@ -1,7 +1,7 @@
 # 304 real cores
 
 Real, at 7d28beb with the one change of 997af8a, one run a job. 304 one-thread peers ran on 38 virtual machines of 8 cores, in three sites 60 ms and 50 Mbit/s apart. One peer was killed
-every 10 s, and every other one came back 10 s later. Four clients recorded ([docs/internals/lab.md](../../docs/internals/lab.md#separate-machines)), and no promise broke.
+every 10 s, and every other one came back 10 s later. Four clients recorded ([docs/internals/lab.md](../../crates/lab/README.md#separate-machines)), and no promise broke.
 The jobs were 6,000-town maps with hard districts of 700 to 820 towns, and were verified. Two met their time limit, so their figures lack the tail.
 
 | | `entangled` | `tiers` | `lease` | Target |
