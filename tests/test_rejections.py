@@ -2,13 +2,12 @@
 
 import json
 
-from conftest import ROOT, gridwise, known_bug
+from conftest import ROOT, gridwise
 
 WITHOUT = "heuristics,probing,subsets,extension-bounds,rooting,degree,zero-half"
 
 
-@known_bug("a-bound-near-the-largest-cost-is-rejected")
-def test_a_bound_near_the_largest_cost_passes(tmp_path, monkeypatch):
+def test_a_bound_passes_where_a_branch_cuts_off_a_ring_of_streets(tmp_path, monkeypatch):
     """A test build fails the job where a release does the step again."""
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     flags = ["--json", "--threads", 1, "--seed", 518, "--without", WITHOUT, "--save-dir", tmp_path]

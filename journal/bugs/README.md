@@ -566,7 +566,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
-| [The checker rejects a bound of the cut LP on a graph with huge costs](a-bound-near-the-largest-cost-is-rejected.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [A large site keeps a country's file from its own gateway](a-large-site-kept-a-file-from-its-gateway.md) | Open |
 | [Beside another user's batch, a map gets only three quarters of its due of large machines](a-map-borrows-too-little-of-a-large-machine.md) | Open |
@@ -677,6 +676,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A retry across an upgrade made a second job, if it had `round` and a huge prize](a-retry-with-a-huge-prize-makes-a-twin.md) | Fixed |
 | [A retry with prizes and `round` became a second job after the upgrade](a-retry-with-rounded-prizes-made-a-twin.md) | Fixed |
 | [While a large site returned, its relays were made keepers and then replaced again](a-returning-site-changed-its-keepers-twice.md) | Fixed |
+| [A ring of streets that a branch had cut off lowered a checked bound](a-ring-that-was-cut-off-lowered-a-bound.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
 | [Where memory was full, an easy job that had just made its plan could wait for minutes](a-search-that-is-sent-away-leaves-the-lines.md) | Fixed |
 | [Once all lists of machines agreed, a misspelt name got 503 for ever](a-settled-fleet-could-not-call-a-name-misspelt.md) | Fixed |

@@ -2,11 +2,13 @@
 //!
 //! A *point* is not the root, and has just two edges that lead to no leaf. A path that leaves it by one has entered it
 //! by the other. So a path that comes off a street has passed the nearest listed vertex behind it, and climbs from there.
+//! No path reaches a ring of nothing but points, so its arcs climb nothing.
 
 use super::node::Entries;
 use crate::Vertex;
 
 const NOWHERE: u32 = u32::MAX;
+const ON_A_RING: u32 = u32::MAX - 1;
 
 /// The default knows no points, and so charges the most.
 #[derive(Default)]
@@ -32,10 +34,11 @@ impl Streets {
                 .then_some(two)
         };
         let ways = Vec::from_iter((0..is_leaf.len() as Vertex).map(two_ways));
-        let mut own = Self { places: vec![NOWHERE; ways.len()], ..Self::default() };
+        let places = ways.iter().map(|two| if two.is_some() { ON_A_RING } else { NOWHERE }).collect();
+        let mut own = Self { places, ..Self::default() };
         for (mut point, two) in (0..).zip(&ways) {
             let end = two.iter().flatten().find(|&&next| ways[next as usize].is_none());
-            let Some(mut behind) = end.copied().filter(|_| own.places[point as usize] == NOWHERE) else {
+            let Some(mut behind) = end.copied().filter(|_| own.places[point as usize] == ON_A_RING) else {
                 continue;
             };
             let first = own.line.len() as u32;
@@ -54,19 +57,18 @@ impl Streets {
     pub fn begin_layer(&mut self, vertices: &[Vertex]) {
         self.listed.clear();
         let places = vertices.iter().filter_map(|&vertex| self.places.get(vertex as usize));
-        self.listed.extend(places.filter(|&&place| place != NOWHERE));
+        self.listed.extend(places.filter(|&&place| place < ON_A_RING));
         self.listed.sort_unstable();
     }
 
-    #[inline]
-    fn place(&self, vertex: Vertex) -> Option<u32> {
-        self.places.get(vertex as usize).copied().filter(|&place| place != NOWHERE)
-    }
-
-    /// The last vertex before `head` that is listed or is no point, on any path with this arc.
+    /// The last vertex before `head` that is listed or is no point, on any path with this arc. With no such path it is `head`.
     #[inline]
     pub fn behind(&self, tail: Vertex, head: Vertex) -> Vertex {
-        let Some(place) = self.place(tail) else { return tail };
+        let place = match self.places.get(tail as usize).copied() {
+            None | Some(NOWHERE) => return tail,
+            Some(ON_A_RING) => return head,
+            Some(place) => place,
+        };
         let [first, last] = self.ends[place as usize];
         let found = if self.line[place as usize + 1] == head {
             let earlier = &self.listed[..self.listed.partition_point(|&listed| listed <= place)];
@@ -88,6 +90,22 @@ mod tests {
     use rand::seq::IteratorRandom;
     use rand::{Rng, SeedableRng};
     use std::collections::BTreeSet;
+
+    /// A layer is written for a graph that may have more edges, where such a ring was a street between junctions.
+    #[test]
+    fn a_ring_that_is_cut_off_climbs_nothing() {
+        let edges = [[0, 1], [1, 5], [2, 3], [2, 4], [3, 4], [3, 5]].map(|ends| (ends, 1));
+        let problem = Problem::new(6, edges.into_iter(), [0, 5].into_iter());
+        let mut node = Node::new(&problem);
+        node.restrict(&Known::new(&problem.is_terminal));
+        let is_leaf = [false, false, false, false, false, true];
+        let mut streets = Streets::new(&node.drop_dead_ends(&problem), &is_leaf, 0);
+        streets.begin_layer(&[5, 3]);
+        assert_eq!(
+            [[2, 3], [4, 3], [3, 5], [1, 5]].map(|[tail, head]| streets.behind(tail, head)),
+            [3, 3, 5, 1]
+        );
+    }
 
     #[test]
     fn every_path_has_passed_the_vertex_behind_and_none_that_is_listed_since() {
