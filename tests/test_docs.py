@@ -62,7 +62,8 @@ def anchors(page):
 
 def test_every_link_of_the_manual_leads_to_a_file_and_a_heading():
     broken = []
-    for page in sorted(ROOT.glob("docs/**/*.md")):
+    folders = "*.md", "docs/**/*.md", "crates/**/*.md", "deploy/**/*.md", "tests/*.md"
+    for page in sorted(page for pattern in folders for page in ROOT.glob(pattern)):
         for link in LINK.findall(prose(page)):
             if "://" in link:
                 continue

@@ -1,5 +1,5 @@
 //! The figures of a run, from what its peers counted and noted. The lab reads that from traces, and the simulator
-//! watches it happen, so a figure means the same in both. `docs/internals/lab.md` says how each is measured.
+//! watches it happen, so a figure means the same in both. `crates/lab/README.md` says how each is measured.
 //!
 //! Nothing here judges a promise. The lab and the simulator each have their own checker for that.
 

@@ -1,4 +1,4 @@
-//! A large instance as one file of binary blocks, in pieces by place. `docs/reference/pieces.md` is the specification.
+//! A large instance as one file of binary blocks, in pieces by place. `crates/pieces/README.md` is the specification.
 //!
 //! It is the same instance as its text would be, with the same numbers for its vertices and edges, which count from 0 here.
 //! The manifest and the graph's blocks come first, and they are all that a solver needs.

@@ -110,7 +110,7 @@ impl<'a> Areas<'a> {
         self.members.len()
     }
 
-    /// The area as an instance of its own, byte for byte as `docs/reference/certificate.md` has it.
+    /// The area as an instance of its own, byte for byte as `crates/proof/spec/certificate.md` has it.
     pub fn file(&self, area: usize) -> String {
         let is_own = |vertex: Vertex| self.area_of[vertex as usize] as usize == area;
         let mut edges = Vec::new();

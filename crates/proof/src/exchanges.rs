@@ -1,4 +1,4 @@
-//! The rules for capacities and candidates. "Exchanges" in `docs/reference/certificate.md` has their arguments.
+//! The rules for capacities and candidates. "Exchanges" in `crates/proof/spec/certificate.md` has their arguments.
 //!
 //! A node's *relaxation* is an ordinary file. Each plan of the node is a plan of that file, and costs there at most its
 //! own cost less a constant. A root that the code names has a *layer*: a copy of the graph for its tree alone.

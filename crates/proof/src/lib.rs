@@ -1,4 +1,4 @@
-//! Certificates of optimality for Steiner trees, and their checker. `docs/reference/certificate.md` is the specification.
+//! Certificates of optimality for Steiner trees, and their checker. `crates/proof/spec/certificate.md` is the specification.
 //!
 //! A certificate holds a tree, and a proof that none is cheaper. The proof shrinks the file's graph and cuts
 //! it into pieces ([`reduce`]), then bounds each piece that is left by cases ([`search`]). [`check()`] runs it all.

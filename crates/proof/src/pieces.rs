@@ -1,4 +1,4 @@
-//! The checker's own reading of a file that is in pieces. `docs/reference/pieces.md` has the layout.
+//! The checker's own reading of a file that is in pieces. `crates/pieces/README.md` has the layout.
 
 use crate::listing::{Listing, MAX_VERTICES, Number};
 use crate::rejection::{ensure, rejection};

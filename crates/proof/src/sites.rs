@@ -120,7 +120,7 @@ impl Sites {
         self.roots.iter().zip(self.roots.iter().skip(1)).map(|(&a, &b)| ([a, b], 0))
     }
 
-    /// The steps are those of "Roots, prizes and groups" in `docs/reference/certificate.md`.
+    /// The steps are those of "Roots, prizes and groups" in `crates/proof/spec/certificate.md`.
     pub fn as_plain(&self) -> Plain {
         let (whole, _) = self.plain_below(Cost::MAX);
         if whole.offset < MAX_COST { whole } else { self.without_penalties().unwrap_or(whole) }

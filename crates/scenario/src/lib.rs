@@ -1,5 +1,5 @@
 //! A scenario file: a fleet, its links, jobs, clients and faults. The lab plays it on real processes, and the
-//! simulator on virtual ones. `docs/internals/lab.md` describes the format.
+//! simulator on virtual ones. `crates/lab/README.md` describes the format.
 
 mod delay;
 mod expected_failure;

@@ -150,7 +150,7 @@ impl Step {
             ["cut", one, other] => Self::Cut(vec![(site(one)?, site(other)?), (site(other)?, site(one)?)]),
             ["confine", "clients"] => Self::ConfineClients,
             ["heal"] => Self::Heal,
-            _ => bail!("not a step (docs/internals/lab.md lists them)"),
+            _ => bail!("not a step (crates/lab/README.md lists them)"),
         })
     }
 

@@ -1,4 +1,4 @@
-//! A run's report. `docs/internals/lab.md` says how each figure is measured. One that was not is `None`.
+//! A run's report. `crates/lab/README.md` says how each figure is measured. One that was not is `None`.
 
 use super::aftermath::{self, Aftermath};
 use super::blind_spots;

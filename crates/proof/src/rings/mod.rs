@@ -1,4 +1,4 @@
-//! The rules for protected sites. "Protected sites" in `docs/reference/certificate.md` has their arguments.
+//! The rules for protected sites. "Protected sites" in `crates/proof/spec/certificate.md` has their arguments.
 //!
 //! The checker condenses the map for itself. A node is bounded by prices on rows that it writes out for itself too.
 

@@ -1,4 +1,4 @@
-//! The rules for a longest route. "A longest route" in `docs/reference/certificate.md` has their arguments.
+//! The rules for a longest route. "A longest route" in `crates/proof/spec/certificate.md` has their arguments.
 //!
 //! Nothing is reduced. A node is bounded by prices on the file's own arcs, and each cut is checked by shortest paths.
 

@@ -6,7 +6,7 @@
 //! each subtree for which bottlenecks offer something cheaper.
 //!
 //! Every test is strict and depends only on costs, so the result does not depend on the order of the work.
-//! `docs/reference/arguments.md` states the tests, and the checker runs them again.
+//! `crates/proof/spec/arguments.md` states the tests, and the checker runs them again.
 
 mod filed;
 mod footprints;

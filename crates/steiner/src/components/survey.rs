@@ -111,7 +111,7 @@ pub(super) fn with_noise(whole: &Graph, shift: u32) -> impl Fn([Vertex; 2], Cost
     move |ends, cost| (cost << shift) + noise(ends, choices)
 }
 
-/// One of so many choices, as `docs/reference/arguments.md` defines it.
+/// One of so many choices, as `crates/proof/spec/arguments.md` defines it.
 fn noise([a, b]: [Vertex; 2], choices: Cost) -> Cost {
     let name = u64::from(a.min(b)) << 32 | u64::from(a.max(b));
     let bits = (0..2).fold(name, |bits, _| (bits ^ bits >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93));

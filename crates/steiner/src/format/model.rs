@@ -4,7 +4,7 @@
 //! leaf's edges carry a *toll* that is dearer than any way round it (Duin and Volgenant 1987). So no distance runs through
 //! a leaf, and a technique that ignores the vertices' [roles](Role) is sound as it stands.
 //!
-//! The checker builds the same graph, vertex for vertex, from the rules in `docs/reference/certificate.md`.
+//! The checker builds the same graph, vertex for vertex, from the rules in `crates/proof/spec/certificate.md`.
 
 use super::large::{self, Forest};
 use super::tariff::Tariff;

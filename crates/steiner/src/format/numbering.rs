@@ -4,7 +4,7 @@ use super::costs::StatedGraph;
 use crate::graph::Vertex;
 
 /// A file may declare this many more vertices than its edges and terminals could name, and keep them all.
-/// The checker has the same rule (`docs/reference/certificate.md`).
+/// The checker has the same rule (`crates/proof/spec/certificate.md`).
 const SPARE_VERTICES: usize = 1 << 16;
 
 #[derive(Debug)]

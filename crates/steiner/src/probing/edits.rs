@@ -1,4 +1,4 @@
-//! Carries out an edit that has been found. `docs/reference/certificate.md` has the argument for each.
+//! Carries out an edit that has been found. `crates/proof/spec/probing.md` has the argument for each.
 //!
 //! None makes any tree of the kernel cheaper than the one that it stands for, so a tree that is not optimal maps back too.
 

@@ -1,4 +1,4 @@
-//! The fewest non-terminals that any tree has, as `docs/reference/certificate.md` defines the count.
+//! The fewest non-terminals that any tree has, as `crates/proof/spec/certificate.md` defines the count.
 //!
 //! The checker works it out for itself. If this one is higher, the bounds that rest on it are rejected.
 

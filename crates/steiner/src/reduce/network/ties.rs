@@ -36,7 +36,7 @@ impl Network {
     }
 }
 
-/// An edge's noise, as `docs/reference/certificate.md` defines it. The checker draws it for itself.
+/// An edge's noise, as `crates/proof/spec/certificate.md` defines it. The checker draws it for itself.
 fn draw(noise: &Noise, mut ends: [Vertex; 2]) -> Cost {
     let stir = |bits: u64| (bits ^ bits >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93);
     ends.sort_unstable();
