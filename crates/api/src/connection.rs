@@ -31,7 +31,8 @@ use tokio_rustls::TlsConnector;
 const KEEP_IDLE: Duration = Duration::from_secs(5);
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A machine that has lost power and is back answers probes, and ends an old connection only if something is sent on that.
-const ASK_IF_OPEN_AFTER: Duration = Duration::from_secs(5);
+/// Linux waits for the interval, 75 s by default, even after a question that was answered.
+const ASK_IF_OPEN_EVERY: Duration = Duration::from_secs(5);
 
 /// One keeps the line full while the other waits for its acknowledgement.
 const UPLOADS_ON_A_SLOW_LINE: usize = 2;
@@ -260,8 +261,7 @@ impl Connections {
     async fn shake_hands(&self, peer: &str) -> Result<Connection, Error> {
         let socket = TcpStream::connect(peer).await.map_err(unreachable)?;
         socket.set_nodelay(true).map_err(unreachable)?;
-        let keepalive = TcpKeepalive::new().with_time(ASK_IF_OPEN_AFTER);
-        SockRef::from(&socket).set_tcp_keepalive(&keepalive).map_err(unreachable)?;
+        keep_asking_if_open(SockRef::from(&socket)).map_err(unreachable)?;
         let name = ServerName::try_from(SERVER_NAME).map_err(unreachable)?;
         let stream = self.tls.connect(name, socket).await.map_err(|error| {
             match error.get_ref().and_then(|inner| inner.downcast_ref()) {
@@ -322,4 +322,18 @@ fn trusting(authority: &str) -> Option<TlsConnector> {
 
 fn unreachable(cause: impl ToString) -> Error {
     ErrorKind::Unavailable.because(cause)
+}
+
+fn keep_asking_if_open(socket: SockRef) -> std::io::Result<()> {
+    socket
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(ASK_IF_OPEN_EVERY).with_interval(ASK_IF_OPEN_EVERY))
+}
+
+/// Only a machine that loses power shows the rest (journal/bugs/submit-waited-for-a-machine-that-had-rebooted.md).
+#[test]
+fn a_silent_connection_is_asked_about_again_and_again() {
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    keep_asking_if_open(SockRef::from(&socket)).unwrap();
+    let times = [socket.tcp_keepalive_time(), socket.tcp_keepalive_interval()].map(Result::unwrap);
+    assert!(socket.keepalive().unwrap() && times == [ASK_IF_OPEN_EVERY; 2]);
 }

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import http.client
 import io
+import socket
 import ssl
 import time
 from collections.abc import Callable, Mapping
@@ -26,6 +27,7 @@ FOLLOW_UP_SECONDS = 10
 # A peer hangs up on a reply that has not moved for this long.
 STALLED_REPLY_SECONDS = 30
 PIECE_BYTES = 1 << 16
+ASK_IF_OPEN_SECONDS = 5
 
 
 @dataclass(frozen=True)
@@ -37,11 +39,21 @@ class Call:
     body: bytes = b""
 
 
+def _keep_asking_if_open(line: socket.socket) -> None:
+    """A machine that has lost power and is back answers probes, and ends an old connection only if something is sent on that."""
+    line.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    # The second is macOS's name for the first.
+    for option in ("TCP_KEEPIDLE", "TCP_KEEPALIVE", "TCP_KEEPINTVL"):
+        if hasattr(socket, option):
+            line.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), ASK_IF_OPEN_SECONDS)
+
+
 class Line:
     """To `http.client` it is the socket."""
 
     def __init__(self, socket: ssl.SSLSocket, is_alive: Callable[[], bool]) -> None:
         socket.settimeout(PROBE_SECONDS)
+        _keep_asking_if_open(socket)
         self._socket, self._is_alive, self._longest = socket, is_alive, 0.0
         self._time_to_work = LONGEST_WORK_SECONDS
         self.moved = time.monotonic()
