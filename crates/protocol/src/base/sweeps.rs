@@ -1,7 +1,7 @@
 //! When a peer may next walk all its running jobs.
 //!
 //! Events come in proportion to the jobs, so a walk after each would take the square. A **sweep** is therefore followed
-//! by a rest in proportion to the jobs that it walked. Events are dealt with meanwhile, and one sweep serves them all.
+//! by a rest in proportion to the jobs and tasks that it walked. Events are dealt with meanwhile, and one sweep serves them all.
 
 use super::outbox::Outbox;
 use super::tuning::{HUNGRY_REST_FRACTION, JOBS_PER_REST};
@@ -18,10 +18,16 @@ pub struct Sweeps {
 
 impl Sweeps {
     /// Returns whether to sweep now. If not, the next tick does.
-    pub fn begin(&mut self, is_tick: bool, is_hungry: bool, jobs: usize, out: &Outbox) -> bool {
+    pub fn begin(
+        &mut self,
+        is_tick: bool,
+        is_hungry: bool,
+        jobs: impl FnOnce() -> usize,
+        out: &Outbox,
+    ) -> bool {
         self.is_owed = !is_tick && out.now() < self.rested(is_hungry);
         if !self.is_owed {
-            let rest = out.timing.sweep_rest() * (jobs / JOBS_PER_REST) as u32;
+            let rest = out.timing.sweep_rest() * (jobs() / JOBS_PER_REST) as u32;
             (self.last, self.rest) = (out.now(), rest.min(out.timing.longest_sweep_rest()));
         }
         !self.is_owed

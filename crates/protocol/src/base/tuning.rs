@@ -22,6 +22,8 @@ pub const MOST_LINGERING_WORKERS: usize = 6;
 pub const FAR_LARGER_FILE: u32 = 8;
 /// Fewer running jobs than this are walked after every event, so that no worker waits.
 pub const JOBS_PER_REST: usize = 64;
+/// So many tasks that a planner has given out count as one of those.
+pub const TASKS_PER_JOB_SWEPT: usize = 4;
 /// A rest is cut to this fraction while a thread waits. Each easy job of a batch takes a few sweeps.
 pub const HUNGRY_REST_FRACTION: u32 = 8;
 /// Addresses to join by. A name may resolve to new ones for ever.

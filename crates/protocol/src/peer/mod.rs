@@ -8,7 +8,7 @@ use crate::base::message::Digests;
 use crate::base::outbox::Outbox;
 use crate::base::record::unseal;
 use crate::base::sweeps::Sweeps;
-use crate::base::tuning::CLOCK_OFFSET;
+use crate::base::tuning::{CLOCK_OFFSET, TASKS_PER_JOB_SWEPT};
 use crate::base::wire;
 use crate::context::Context;
 use crate::overlay::{Overlay, Seeds};
@@ -233,7 +233,8 @@ impl Peer {
         self.readiness.advance(on_beat, jobs, overlay, out);
         self.debts.advance(jobs, overlay, out);
         spread.files.advance(jobs, overlay, out);
-        if !self.sweeps.begin(is_tick, schedule.is_hungry(out), jobs.swept(), out) {
+        let walked = || jobs.swept() + schedule.tasks_given() / TASKS_PER_JOB_SWEPT;
+        if !self.sweeps.begin(is_tick, schedule.is_hungry(out), walked, out) {
             return overlay.probes.advance(out);
         }
         out.stats.jobs_swept += jobs.swept() as u64;

@@ -69,6 +69,10 @@ impl Schedule {
         self.pool.queue.len()
     }
 
+    pub fn tasks_given(&self) -> usize {
+        self.pool.tasks_given()
+    }
+
     /// Whether a thread is free while work is queued.
     pub fn is_hungry(&self, out: &Outbox) -> bool {
         self.pool.queue.jobs().next().is_some() && self.pool.free_threads(out) > 0

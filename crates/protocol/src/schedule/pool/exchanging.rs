@@ -198,6 +198,10 @@ impl Pool {
 
 /// Which tasks get threads.
 impl Pool {
+    pub fn tasks_given(&self) -> usize {
+        self.exchange.dispatches.values().map(Dispatch::given).sum()
+    }
+
     /// Once a beat.
     pub(super) fn review_tasks(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
         let Exchange { dispatches, errands, unshared } = &mut self.exchange;

@@ -60,6 +60,11 @@ impl Job {
             || self.acknowledged.is_any()
     }
 
+    /// Whether its file is large, and has yet to get so far. That comes before all other traffic.
+    pub fn is_crossing(&self) -> bool {
+        self.fit.is_large() && !self.was_stored_twice()
+    }
+
     /// Another peer has said so.
     pub fn on_stored_twice(&mut self) {
         self.elsewhere = Elsewhere::StoredTwice;

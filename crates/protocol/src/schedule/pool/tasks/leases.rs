@@ -13,7 +13,9 @@ pub struct Helper {
     pub heard: Time,
     /// Its last task.
     pub finished: Time,
-    pub held: BTreeMap<Name, Lease>,
+    held: BTreeMap<Name, Lease>,
+    /// Sums over those, which are asked for after every output: their threads, those of the wide ones, and their bytes.
+    sums: [usize; 3],
 }
 
 pub struct Lease {
@@ -21,19 +23,34 @@ pub struct Lease {
     pub renewed: Time,
     pub threads: usize,
     /// Of its inputs, if it is a long task.
-    pub bytes: usize,
+    bytes: usize,
+}
+
+impl Lease {
+    fn terms(&self) -> [usize; 3] {
+        [self.threads, if self.threads > 1 { self.threads } else { 0 }, self.bytes]
+    }
 }
 
 impl Helper {
+    pub fn held(&self) -> &BTreeMap<Name, Lease> {
+        &self.held
+    }
+
+    /// Of the inputs of its long tasks.
+    pub fn bytes(&self) -> usize {
+        self.sums[2]
+    }
+
     /// The threads that its tasks take. One that wants several starts as soon as one is free, so this can be more than it has.
     pub fn load(&self) -> usize {
-        self.held.values().map(|lease| lease.threads).sum()
+        self.sums[0]
     }
 
     /// Whether it has fewer than so many tasks for each thread. None waits for the threads of a wide one, which end late.
     pub fn has_room(&self, depth: usize) -> bool {
-        let wide: usize = self.held.values().map(|lease| lease.threads).filter(|&it| it > 1).sum();
-        self.load() - wide < depth * self.threads.saturating_sub(wide)
+        let [all, wide, _] = self.sums;
+        all - wide < depth * self.threads.saturating_sub(wide)
     }
 
     /// How well it would serve a task that wants so many threads: at once, and when its other tasks have ended.
@@ -44,7 +61,20 @@ impl Helper {
     pub fn hold(&mut self, task: &Task, out: &Outbox) {
         let threads = task.threads().min(self.threads).max(1);
         let bytes = task.guess().map_or(0, |_| input_bytes(task));
-        self.held.insert(task.name(), Lease { given: out.now(), renewed: out.now(), threads, bytes });
+        let lease = Lease { given: out.now(), renewed: out.now(), threads, bytes };
+        self.release(task.name());
+        self.sums.iter_mut().zip(lease.terms()).for_each(|(sum, term)| *sum += term);
+        self.held.insert(task.name(), lease);
+    }
+
+    pub fn renew(&mut self, task: Name, out: &Outbox) {
+        self.held.entry(task).and_modify(|lease| lease.renewed = out.now());
+    }
+
+    pub fn release(&mut self, task: Name) -> Option<Lease> {
+        let lease = self.held.remove(&task)?;
+        self.sums.iter_mut().zip(lease.terms()).for_each(|(sum, term)| *sum -= term);
+        Some(lease)
     }
 }
 

@@ -12,6 +12,7 @@ use crate::truth::blocks::Blocks;
 use crate::truth::{Job, Jobs};
 use search::tasks::{Name, Task};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 impl Dispatch {
@@ -34,8 +35,7 @@ impl Dispatch {
         if self.waiting.is_empty() && slow.is_empty() {
             return;
         }
-        let is_crossing = |job: &Job| job.fit.is_large() && !job.was_stored_twice();
-        self.shipping.yields_to_file = jobs.get(self.job).is_some_and(is_crossing);
+        self.shipping.yields_to_file = jobs.get(self.job).is_some_and(Job::is_crossing);
         if self.asks_abroad.take_if(|at| out.is_due(*at)).is_some() {
             let abroad = out.config().sites_in_use().filter(|&site| site != out.me().site);
             let gateways = Vec::from_iter(abroad.filter_map(|site| overlay.usable(site).first().copied()));
@@ -57,13 +57,20 @@ impl Dispatch {
         // Short tasks queue at their helpers, which would otherwise stand still for a round trip after each.
         let deepest =
             if self.pace.usual.is_some_and(|usual| usual < out.timing.beat) { TASKS_PER_THREAD } else { 1 };
+        // Whether a task is worth a link hardly depends on the helper. To ask each of them about each would take seconds.
+        let mut refused = BTreeSet::new();
         for depth in 1..=deepest {
-            for &(peer, _) in &able {
-                while self.helpers[&peer].has_room(depth)
-                    && (depth == 1 || self.waiting.len() > all_threads)
-                    && let Some(name) = self.next_for(peer, &mut slow, out)
-                    && let Some(helper) = self.roomiest(name, peer, &able, out)
+            for &(peer, threads) in &able {
+                while (depth == 1 || self.waiting.len() > all_threads)
+                    && !refused.contains(&(peer.site, threads))
+                    && self.helpers[&peer].has_room(depth)
                 {
+                    let Some(name) = self.next_for(peer, &mut slow, out) else {
+                        let holds_one = slow.iter().any(|name| self.open[name].holders == [peer]);
+                        refused.extend((!holds_one).then_some((peer.site, threads)));
+                        break;
+                    };
+                    let Some(helper) = self.roomiest(name, peer, &able, out) else { break };
                     self.give(name, helper, &mut jobs.blocks, out);
                 }
             }
@@ -147,7 +154,12 @@ impl Dispatch {
             spare -= if is_dear { lease.threads } else { 0 };
             is_dear || out.is_due(lease.given.saturating_add(patience.max(out.timing.moment())))
         };
-        self.helpers.values().flat_map(|helper| &helper.held).filter(is_slow).map(|(&name, _)| name).collect()
+        self.helpers
+            .values()
+            .flat_map(|helper| helper.held())
+            .filter(is_slow)
+            .map(|(&name, _)| name)
+            .collect()
     }
 
     fn next_for(&self, peer: PeerId, slow: &mut Vec<Name>, out: &Outbox) -> Option<Name> {
@@ -170,7 +182,7 @@ impl Dispatch {
     /// Whether the outputs that a site would then owe could come back while a long task runs, or would have waited at home.
     fn would_return_in_time(&self, task: &Task, time: Duration, peer: PeerId) -> bool {
         let site = self.helpers.iter().filter(|(other, _)| other.site == peer.site);
-        let inputs: usize = site.flat_map(|(_, helper)| helper.held.values()).map(|lease| lease.bytes).sum();
+        let inputs: usize = site.map(|(_, helper)| helper.bytes()).sum();
         let waves = (self.waiting.len() as f64 / self.threads_at_home.max(1) as f64).clamp(0.5, 1.0);
         let room = ABROAD_BLOCK_BYTES_PER_SECOND * time.as_secs_f64() * waves;
         inputs == 0 || self.pace.expected_output(inputs + input_bytes(task)) <= room
@@ -181,7 +193,7 @@ impl Dispatch {
         self.has_shared = true;
         let Open { task, is_enclosed, .. } = &self.open[&name];
         let inputs = self.shipping.inputs((self.job, peer), task, is_enclosed, blocks, out);
-        let threads = self.helpers[&peer].held[&name].threads as u32;
+        let threads = self.helpers[&peer].held()[&name].threads as u32;
         let give = Tasks::Give { boot: out.config().boot(), name, kind: task.kind().into(), inputs, threads };
         out.send(peer, Body::Tasks(self.job, give));
     }

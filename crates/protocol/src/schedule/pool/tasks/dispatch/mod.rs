@@ -79,6 +79,11 @@ impl Dispatch {
         !self.waiting.is_empty()
     }
 
+    /// How many tasks are out. A sweep walks them.
+    pub fn given(&self) -> usize {
+        self.open.len() - self.waiting.len()
+    }
+
     fn ask_for_outputs(&self, peers: &[PeerId], tasks: impl Iterator<Item = Name>, out: &mut Outbox) {
         let tasks = Vec::from_iter(tasks.filter(|task| task.is_reusable() || self.is_successor));
         if !tasks.is_empty() {
@@ -139,14 +144,14 @@ impl Dispatch {
     /// Whether some task will end only if the planner runs it.
     pub fn is_stranded(&self, out: &Outbox) -> bool {
         let first = self.waiting.values().next().map(|name| &self.open[name]);
-        let is_unaided = || self.helpers.iter().all(|(&peer, it)| peer == out.me() || it.held.is_empty());
+        let is_unaided = || self.helpers.iter().all(|(&peer, it)| peer == out.me() || it.held().is_empty());
         first.is_some_and(|it| out.since(it.posted) > out.timing.lease() && is_unaided())
             || self.open.values().any(|it| it.returns >= MOST_RETURNS)
     }
 
     pub fn long_leases(&self, out: &Outbox) -> Vec<(Name, PeerId)> {
         let others = self.helpers.iter().filter(|(peer, _)| **peer != out.me());
-        let leases = others.flat_map(|(&peer, helper)| helper.held.iter().map(move |it| (peer, it)));
+        let leases = others.flat_map(|(&peer, helper)| helper.held().iter().map(move |it| (peer, it)));
         let long = leases.filter(|(_, (_, lease))| out.since(lease.given) >= out.timing.retry());
         long.map(|(peer, (&name, _))| (name, peer)).collect()
     }
@@ -177,7 +182,7 @@ impl Dispatch {
                 false => self.shipping.window(holder).forget(holder, name),
             }
             let Some(helper) = self.helpers.get_mut(&holder) else { continue };
-            match helper.held.remove(&name) {
+            match helper.release(name) {
                 Some(lease) if Some(holder) == author => {
                     self.pace.note(&open.task, out.since(lease.given), lease.threads, output);
                     (helper.heard, helper.finished) = (out.now(), out.now());
@@ -206,7 +211,7 @@ impl Dispatch {
             if !awaited.contains(&name) {
                 self.shipping.window(from).on_arrived(from, name, out);
             }
-            helper.held.entry(name).and_modify(|lease| lease.renewed = out.now());
+            helper.renew(name, out);
             if !self.open.contains_key(&name) {
                 out.send(from, Body::Tasks(self.job, Tasks::Withdraw(name)));
             }
@@ -235,7 +240,7 @@ impl Dispatch {
     }
 
     pub fn release(&mut self, name: Name, holder: PeerId) {
-        self.helpers.entry(holder).and_modify(|helper| _ = helper.held.remove(&name));
+        self.helpers.entry(holder).and_modify(|helper| _ = helper.release(name));
         self.shipping.window(holder).forget(holder, name);
         let Some(open) = self.open.get_mut(&name) else { return };
         open.holders.retain(|&other| other != holder);
@@ -248,12 +253,12 @@ impl Dispatch {
     pub fn end_lapsed_leases(&mut self, out: &Outbox) {
         let has_lapsed = |moment| out.since(moment) > out.timing.silence();
         let leases =
-            self.helpers.iter().flat_map(|(&peer, helper)| helper.held.iter().map(move |it| (peer, it)));
+            self.helpers.iter().flat_map(|(&peer, helper)| helper.held().iter().map(move |it| (peer, it)));
         let lapsed = leases.filter(|&(peer, (_, lease))| peer != out.me() && has_lapsed(lease.renewed));
         for (name, peer) in Vec::from_iter(lapsed.map(|(peer, (&name, _))| (name, peer))) {
             self.release(name, peer);
         }
         self.shipping.review(self.open.values().map(|open| &open.task), out);
-        self.helpers.retain(|_, helper| !helper.held.is_empty() || !has_lapsed(helper.heard));
+        self.helpers.retain(|_, helper| !helper.held().is_empty() || !has_lapsed(helper.heard));
     }
 }
