@@ -2,7 +2,7 @@
 
 ## One transfer
 
-**The problem.** Files and plans were pulled by `spread/download.rs`, and the blocks of tasks by a second transfer, with its own chunks, window and timeouts (`schedule/pool/tasks/blocks.rs`, last in 550fb3df).
+**The problem.** Files and plans were pulled by `spread/download/`, and the blocks of tasks by a second transfer, with its own chunks, window and timeouts (`schedule/pool/tasks/blocks.rs`, last in 550fb3df).
 The two knew nothing of each other, so each block in flight added half a megabyte to a slow link's queue.
 
 A block is now a download with the need `Task`, which comes before a spare copy of the file. What only blocks had is now general: a chunk is passed on as soon as it has come, and a request may wait for it.

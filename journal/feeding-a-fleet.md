@@ -47,6 +47,42 @@ So one starts at the beginning and one at the end, and each also follows behind 
 
 Simulated, 16 MiB take 1.75 s for 2.85, and 3.0 s if the third site dies. At first both ways asked for the same last pieces, which made a small variant cross one and a half times.
 
+## The file's first steps
+
+In a site with leaves the file [climbed to the gateway level by level](bugs/a-large-site-kept-a-file-from-its-gateway.md), and began to cross 50 s late.
+
+| | |
+|---|---|
+| Relays pass pieces on before they have all | Not built. The planner would still send a copy to each relay and keeper |
+| Send the pieces abroad while the file is being checked | Not built. It would hide most of the crossing, and give the deputy a start. But a job's name depends on the parse, and a bad file would then fill disks |
+| **Offer it straight to each site's first gateway, and let the others wait for their feeders** | Kept |
+
+On 24 machines in the first site, ten million premises with a longest route (488 MB) were then acknowledged 50 s after their check. The links need 39. The build before had taken 86 s for 382 MB, on 37.
+The deputy had the file after 14 s, and had parsed it after 64. When the planner lost power it went on 1.5 s later.
+
+But the second gateway, which is the next deputy, had the file only after 65 s. A peer below the top asked for two chunks at a time, and a round trip there took 5 ms. So gateways now ask for 14, and once the file has crossed the others for eight.
+
+## A planner's own thread
+
+On 888 cores a round of 4,000 short tasks took 3.3 s, where its longest task took one. The planner's protocol thread was busy throughout, and once [so late that its deputy took over](bugs/a-busy-planner-lost-its-job-to-its-deputy.md).
+
+**A wrong guess.** QUIC runs on that thread too, and we meant to give it one of its own. The profile had 1% in QUIC, and 70% in choosing a helper.
+
+It shows on one machine, with 111 peers of eight threads whose tasks only sleep: `SYNTHETIC tiles=4000 rounds=5 tile_us=40000 input_bytes=6000 output_bytes=1500 widest=1`. They shared four cores, in one run each.
+
+| | Tasks | Seconds | The planner's protocol thread, for a task | Sweeps | Mistaken rescues |
+|---|---|---|---|---|---|
+| Before | 7,598 of 20,000 | 40, the limit | 1.24 ms | 29,863 | 22 |
+| After | 20,000 | 5.3 | 0.13 ms | 2,516 | None |
+
+Three changes made that, which were not timed apart:
+
+- A helper keeps the sums of its tasks' threads and bytes.
+- Once a site's link has refused a task to one helper, the others of its size are not asked.
+- Tasks that are out count towards the rest between two sweeps, as jobs do: 2.5 ms for each 256.
+
+What is left is spread thin, over copying, allocation and compression. On real machines such a round now takes 1.2 s.
+
 ## The planner's death
 
 A deputy was sent each output once, as it came. It gets the file and parses it after its planner, so on real machines it posted the first round 28 s later. By then 888 cores have run nearly all of it.

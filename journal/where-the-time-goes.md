@@ -238,9 +238,9 @@ From then on 36 areas were open, and they held a quarter of the gap. Planners pe
 
 | Fault | Seen | State |
 |---|---|---|
-| [A large site kept the file from its gateway](bugs/a-large-site-kept-a-file-from-its-gateway.md) | The file began to cross about 50 s late, in both runs. Eighteen machines had not shown it | Open. It shows in the simulator |
-| [`submit` waited for a machine that had lost power](bugs/submit-waited-for-a-machine-that-had-rebooted.md) | It never returned, though the job ended | Mended by reading, and not tried |
-| A deputy took over from a live planner | The planner's protocol thread ran up to a second late, amid 1,700 short tasks and a new tree. The rehearsal in hand was repeated | Not mended, and not traced further |
+| [A large site kept the file from its gateway](bugs/a-large-site-kept-a-file-from-its-gateway.md) | The file began to cross about 50 s late, in both runs. Eighteen machines had not shown it | Mended for the fourth run |
+| [`submit` waited for a machine that had lost power](bugs/submit-waited-for-a-machine-that-had-rebooted.md) | It never returned, though the job ended | The first mend was 75 s late, as the fourth run showed |
+| A deputy took over from a live planner | The planner's protocol thread ran up to a second late, amid 1,700 short tasks and a new tree. The rehearsal in hand was repeated | [Two causes](bugs/a-busy-planner-lost-its-job-to-its-deputy.md), both mended for the fourth run |
 
 ## What stands in the way
 
@@ -252,3 +252,8 @@ From then on 36 areas were open, and they held a quarter of the gap. Planners pe
 | A country with a longest route | Steps on one machine: the import, the parse and the drawing | 306 of the 461 s. A pass takes 15 to 35 s, nearly all in one site |
 
 So [areas with no planner](no-planner.md) would not pay yet. They would spread neither the parse nor a hard area.
+
+## The fourth run
+
+**The questions.** First on 24 machines in the first site, which is the fewest that has leaves and relays, and two in each other: does the file now cross at once, is a deputy ready when its planner dies, and does `submit` outlast its peer's power cut? No process on one machine can lose power.
+Then at full size: what do ten million premises take under one clock, and does their time fall from 100 cores to 900?

@@ -567,7 +567,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
-| [A large site keeps a country's file from its own gateway](a-large-site-kept-a-file-from-its-gateway.md) | Open |
 | [Beside another user's batch, a map gets only three quarters of its due of large machines](a-map-borrows-too-little-of-a-large-machine.md) | Open |
 | [A `restore` that is repeated before its first try is acknowledged makes a second job](a-repeated-restore-makes-a-second-job.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
@@ -589,6 +588,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A built drop lost its site](a-built-drop-lost-its-site.md) | Fixed |
 | [A busy fleet took twice as long as 0.4 to leave a blackout](a-busy-fleet-was-slow-to-leave-a-blackout.md) | Fixed |
 | [On a busy machine, a peer grew by more than its test allowed](a-busy-peer-grows-by-a-mebibyte.md) | Fixed |
+| [A busy planner lost its job to its deputy](a-busy-planner-lost-its-job-to-its-deputy.md) | Fixed |
 | [A certificate that can never come passed for an outage](a-certificate-that-cannot-come-passed-for-an-outage.md) | Fixed |
 | [Exports gained a field, and kept their format's number](a-changed-export-kept-its-number.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
@@ -634,6 +634,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A large machine that only helped served one planner for good](a-large-helper-served-one-planner-for-good.md) | Fixed |
 | [A large job that had ended kept a peer from being ready](a-large-job-that-had-ended-kept-a-peer-from-being-ready.md) | Fixed |
 | [One finely drawn outline kept `import` busy for minutes](a-large-outline-took-minutes.md) | Fixed |
+| [A large site kept a country's file from its own gateway](a-large-site-kept-a-file-from-its-gateway.md) | Fixed |
 | [A large submission was sent to one peer after another](a-large-submission-went-to-every-peer.md) | Fixed |
 | [A KML's late declaration crashed the import](a-late-declaration-crashed-the-import.md) | Fixed |
 | [A layer in UTF-16 was said to have no sites](a-layer-in-utf-16-had-no-sites.md) | Fixed |

@@ -10,4 +10,4 @@ Class 4. Fixed. Found by the outside test of clients' histories.
 
 **Cost.** A copy that is cut off for longer begins again. The job's small record still stays, since a retry may yet bring the file.
 
-**Test.** The last but one in `crates/protocol/src/spread/download.rs`, and the one in `schedule/pool/shares.rs`.
+**Test.** The last but one in `crates/protocol/src/spread/download/tests.rs`, and the one in `schedule/pool/shares.rs`.

@@ -130,6 +130,8 @@ in_beats! {
     gateway_head_start = 1;
     /// And their feeders this one, which is time for a large blob to come down the last few levels of the tree.
     feeder_head_start = 2;
+    /// The same for a large file that has yet to cross. Each level of the tree takes seconds.
+    crossing_head_start = 20;
     /// A blob that another site fetches first gives way to this site's own share for this long, which is a quarter's worth.
     second_crossing = 60;
     /// A peer with no use for a job's large drafts takes one this often. If it alone survives, it repeats as much.

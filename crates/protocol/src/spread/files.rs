@@ -157,7 +157,13 @@ impl Files {
             _ => Need::Work,
         };
         let solved_in = job.hints.presolver(out).map(|holder| holder.site);
-        let purpose = Purpose { need, is_idle_plan: false, is_spare_file: !is_awaited, solved_in };
+        let purpose = Purpose {
+            need,
+            is_idle_plan: false,
+            is_spare_file: !is_awaited,
+            is_crossing: job.is_crossing(),
+            solved_in,
+        };
         self.downloads.rank(job.id, job.spec.file, purpose, out);
         let need = match job.plans.awaits_search() {
             true => Need::Work,
@@ -174,7 +180,7 @@ impl Files {
             self.downloads.rank(
                 job.id,
                 plan,
-                Purpose { need, is_idle_plan: !job.is_in_work(), is_spare_file: false, solved_in },
+                Purpose { need, is_idle_plan: !job.is_in_work(), solved_in, ..Purpose::default() },
                 out,
             );
         }

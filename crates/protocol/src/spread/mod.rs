@@ -124,6 +124,7 @@ impl Spread {
         send_second_copies(job, overlay, out);
         outputs::send_outputs(job, overlay, out);
         job.plans.is_put_off = drafts::can_wait(job, overlay, out);
+        crossing::offer(job, overlay, out);
         self.files.advance_job(job, overlay, out);
         self.stopped.exchange(job, out);
         trees::exchange(job, overlay, out);

@@ -34,6 +34,8 @@ pub struct Hints {
     pub file_at: Option<PeerId>,
     /// When a large draft or plan last came from another peer.
     pub took_plan: Time,
+    /// Of its file, to the first gateways.
+    pub next_offer: Time,
     /// A hash of its user's name, once it has been weighed.
     pub owner: Option<u64>,
     pub weight: f64,
@@ -84,6 +86,8 @@ impl Portion {
 #[derive(Clone, Copy, Default)]
 pub struct Service {
     pub total: Duration,
+    /// Of that, as its planner or deputy. Its tasks count for nothing in a contest of two.
+    pub planned: Duration,
     /// What its presolve would lose by beginning again from its last draft.
     pub undrafted: Duration,
     /// What it has lost so, since that draft.
@@ -96,7 +100,7 @@ impl Service {
     }
 
     pub fn on_draft(&mut self) {
-        *self = Self { total: self.total, ..Self::default() };
+        *self = Self { total: self.total, planned: self.planned, ..Self::default() };
     }
 
     pub fn on_loss(&mut self) {

@@ -104,6 +104,24 @@ fn a_planner_that_stands_still_leaves_one_planner_and_one_deputy() {
 }
 
 #[test]
+fn a_planner_that_was_only_late_takes_its_job_back_from_a_deputy_that_has_run_many_tasks() {
+    let subject = Subject::synthetic(Synthetic { tiles: 9000, widest: 1, ..Synthetic::new(1, 2) }, 1, 0);
+    let mut fleet =
+        Stage { needs: LARGE, ..Stage::of_shape(&[&[8; 4][..]; 3], Duration::from_secs(1), vec![subject]) };
+    fleet.world.parse_time = Duration::from_secs(10);
+    let planner = fleet.ranked[3];
+    fleet.submit(planner, 0..1);
+    fleet.wait(40.0);
+    fleet.world.pause(planner);
+    fleet.wait(2.0);
+    fleet.world.resume(planner);
+    fleet.wait(10.0);
+    let yields = fleet.log.iter().filter(|(.., seen)| matches!(seen, Sighting::Noted(Note::Yielded { .. })));
+    let losers = BTreeSet::from_iter(yields.map(|&(_, machine, _)| machine));
+    assert!(losers.contains(&fleet.ranked[0]) && !losers.contains(&planner), "{losers:?}");
+}
+
+#[test]
 fn of_those_who_have_no_work_on_a_large_file_only_gateways_parse_it() {
     let subject = job(1, 0).with_parallel_presolve(8, 9).without_parts();
     let (mut fleet, job) = country(LARGE, 6, subject);

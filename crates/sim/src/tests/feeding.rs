@@ -61,9 +61,18 @@ fn a_large_site_does_not_keep_a_file_from_its_own_gateway() {
     fleet.world.network.machine_mbit = 100.try_into().ok();
     fleet.submit(fleet.ranked[29], 0..1);
     let (seconds, _) = fleet.until(Stage::has_acknowledged);
-    known::fails("a-large-site-kept-a-file-from-its-gateway", "it took", || {
-        assert!(seconds < 5.0, "it took {seconds} s")
-    });
+    assert!(seconds < 5.0, "it took {seconds} s");
+}
+
+#[test]
+fn a_planner_of_hundreds_of_threads_does_not_walk_their_tasks_after_each_output() {
+    let subject = Subject::synthetic(tiles(3000), 1, 0);
+    let mut fleet = Stage::of_shape(&[&[32; 12]], Duration::from_millis(40), vec![subject]);
+    fleet.submit(fleet.ranked[11], 0..1);
+    fleet.until(Stage::has_proved);
+    let all = (0..12).map(|it| fleet.world.peer(it).unwrap().stats(fleet.world.time_at(it)));
+    let planner = all.max_by_key(|it| it.tasks).unwrap();
+    assert!(planner.tasks >= 3000 && planner.jobs_swept < 1000, "{planner:?}");
 }
 
 #[test]

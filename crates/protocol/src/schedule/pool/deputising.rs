@@ -159,7 +159,10 @@ impl Pool {
         let is_open = |job: &&mut Job| !job.plans.awaits_search() && !job.hints.may_have_ended();
         let Some(job) = jobs.wake(duty.job).filter(is_open) else { return };
         // It bids as a planner that takes its claim back, and so beats whoever has rescued the presolve meanwhile.
+        // That is its one bid in this contest, so a planner that was only late outbids it.
         job.hints.service.add(followed);
+        job.hints.service.planned += followed;
+        job.hints.reclaimed = out.now();
         let rival = job.hints.claims(None).and_then(|claims| claims.live(out).next());
         let last = rival.map_or(0, |(_, lease)| lease.generation).max(duty.appointment.generation);
         let bid = last.saturating_add(2 + followed.div_duration_f64(out.timing.beat) as u32);

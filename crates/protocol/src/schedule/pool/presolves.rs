@@ -69,7 +69,7 @@ impl Presolves {
     }
 }
 
-/// A planner takes its claim back from a rival that has worked on the job for less long. Each raises its generation by
+/// A planner takes its claim back from a rival that has planned the job for less long. Each raises its generation by
 /// the beats of its work, once in a contest, and the lower then yields.
 pub fn reclaim(slot: &mut Slot, hints: &mut Hints, out: &Outbox) -> bool {
     let Task::Presolve { generation, .. } = &mut slot.task else { return false };
@@ -78,7 +78,7 @@ pub fn reclaim(slot: &mut Slot, hints: &mut Hints, out: &Outbox) -> bool {
     // A rescuer is one generation ahead, and a bid must be two.
     let is_new_contest =
         rival <= generation.saturating_add(1) || out.since(hints.reclaimed) > out.timing.lease();
-    let bid = generation.saturating_add(2 + hints.service.total.div_duration_f64(out.timing.beat) as u32);
+    let bid = generation.saturating_add(2 + hints.service.planned.div_duration_f64(out.timing.beat) as u32);
     let has_much_to_lose = out.since(slot.since).max(hints.service.undrafted) >= out.timing.first_claim();
     let wins = has_much_to_lose && is_new_contest && bid > rival.saturating_add(1);
     if wins {

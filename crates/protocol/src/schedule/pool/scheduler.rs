@@ -48,7 +48,10 @@ impl Pool {
             self.turns.charge(slot.job, time * (1 + pool as u32));
             // A peer that runs is here at every beat. A frozen one has done no work.
             let time = time.min(out.timing.silence());
-            jobs.hints_mut(slot.job).into_iter().for_each(|hints| hints.service.add(time));
+            if let Some(hints) = jobs.hints_mut(slot.job) {
+                hints.service.add(time);
+                hints.service.planned += time * slot.task.is_planner().into();
+            }
         }
         self.charged = out.now();
     }

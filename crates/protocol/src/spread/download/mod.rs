@@ -59,6 +59,8 @@ pub struct Purpose {
     pub is_idle_plan: bool,
     /// It is a file that no client here waits for.
     pub is_spare_file: bool,
+    /// It is a large file that two sites have yet to store.
+    pub is_crossing: bool,
     /// Where the job's presolve is.
     pub solved_in: Option<Site>,
 }
@@ -271,9 +273,7 @@ impl Downloads {
         for (&(job, blob), download) in queue {
             let Some(source) = download.source(blob, self.fed, overlay, out) else { continue };
             let (abroad, bytes) = (out.is_abroad(source), in_flight.entry(source.site).or_default());
-            let is_first = overlay.place() == 0 || !matches!(download.purpose.need, Need::Work | Need::Draft);
-            let at_home = if is_first { IN_FLIGHT_AT_HOME } else { IN_FLIGHT_DOWN_THE_TREE };
-            while *bytes < if abroad { IN_FLIGHT_ABROAD } else { at_home }
+            while *bytes < if abroad { IN_FLIGHT_ABROAD } else { download.window_at_home(overlay) }
                 && let Some(index) = download.next_chunk(blob)
             {
                 *bytes += chunk_weight(blob);
@@ -351,13 +351,15 @@ impl Download {
         }
         let at_once = overlay.place() == 0 || chunk_count(blob) == 1;
         let at_home: Vec<_> = self.sources.iter().copied().filter(|&source| !out.is_abroad(source)).collect();
-        if let Some(&any) = at_home.first() {
-            // A new blob climbs the overlay to the top of the tree.
-            let is_below = |peer| overlay.is_linked(peer) && !overlay.is_parent(peer, out);
+        // The first to offer a large file is likely to be its planner. It offers it to the top of the tree, and any other blob climbs there.
+        let (is_large, is_crossing) = (self.pieces.is_some(), self.purpose.is_crossing);
+        if let Some(&any) = if is_large { at_home.last() } else { at_home.first() } {
+            let is_below = |peer| !is_large && overlay.is_linked(peer) && !overlay.is_parent(peer, out);
             let on_its_way =
                 at_home.iter().copied().find(|&peer| Some(peer) == feeder(overlay, out) || is_below(peer));
-            let is_overdue =
-                |out: &mut Outbox| out.is_due(self.offered.max(fed) + out.timing.feeder_head_start());
+            let wait =
+                if is_crossing { out.timing.crossing_head_start() } else { out.timing.feeder_head_start() };
+            let is_overdue = |out: &mut Outbox| out.is_due(self.offered.max(fed) + wait);
             return match on_its_way {
                 _ if at_once || !matches!(self.purpose.need, Need::Work | Need::Draft) => Some(any),
                 None => is_overdue(out).then_some(any),
@@ -371,6 +373,17 @@ impl Download {
         // The site that offered it first is likely to have the rest of a batch to send.
         let third_site = self.sources.iter().copied().find(|source| source.site != first.site);
         may_cross.then_some(third_site.unwrap_or(first))
+    }
+
+    /// A large job's gateways are its next deputies. With the smallest window a level of the tree takes it most of a minute.
+    fn window_at_home(&self, overlay: &Overlay) -> usize {
+        let is_large = self.pieces.is_some();
+        match self.purpose.need {
+            Need::Work if is_large && overlay.place() < GATEWAYS => IN_FLIGHT_ABROAD,
+            Need::Work if is_large && !self.purpose.is_crossing => IN_FLIGHT_AT_HOME,
+            Need::Work | Need::Draft if overlay.place() > 0 => IN_FLIGHT_DOWN_THE_TREE,
+            _ => IN_FLIGHT_AT_HOME,
+        }
     }
 
     fn awaits(&self, index: u32) -> bool {
@@ -390,80 +403,4 @@ impl Download {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Effect;
-    use crate::base::message::Envelope;
-    use crate::base::tuning::{CHUNK_BYTES, MOST_ACTIVE_DOWNLOADS};
-    use crate::base::wire;
-    use std::time::Duration;
-
-    /// How long it takes to fetch a batch of files that a dead peer offered first, and a live one second.
-    fn time_to_fetch(files: u8, dead: PeerId, live: PeerId) -> Duration {
-        let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
-        let (start, file) = (out.now(), vec![0; 10 * CHUNK_BYTES]);
-        for number in 0..files {
-            let job = crate::Digest::of(&[number]);
-            [dead, live].into_iter().for_each(|source| downloads.offer(job, BlobId::of(&file), source, &out));
-        }
-        while !downloads.active.is_empty() {
-            out.begin_tick();
-            downloads.advance(|_| false, &Overlay::default(), &mut out);
-            let mut wake = out.next_tick();
-            for effect in out.take_effects() {
-                if let Effect::Send { to, message, .. } = effect
-                    && to == live.address
-                    && let Some(Envelope { body: Body::WantChunk { job, blob, index }, .. }) =
-                        wire::decode(&message)
-                {
-                    downloads.on_chunk(job, blob, index, vec![0; CHUNK_BYTES], &mut out);
-                    wake = out.now();
-                }
-            }
-            out.set_time(wake);
-        }
-        out.since(start)
-    }
-
-    #[test]
-    fn a_long_history_is_copied_a_few_files_at_a_time() {
-        let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
-        let blob = BlobId::of(&[]);
-        for job in (0..1000u32).map(|number| crate::Digest::of(&number.to_le_bytes())) {
-            downloads.offer(job, blob, PeerId::for_test(0, 1), &out);
-            downloads.rank(job, blob, Purpose { need: Need::Copy, ..Purpose::default() }, &out);
-        }
-        for _ in 0..1000 {
-            downloads.advance(|_| false, &Overlay::default(), &mut out);
-            assert!(downloads.active.len() <= MOST_ACTIVE_DOWNLOADS);
-            let asked = downloads.active.iter().find(|(_, download)| !download.in_flight.is_empty());
-            let (&(job, _), _) = asked.unwrap();
-            assert!(downloads.on_chunk(job, blob, 0, Vec::new(), &mut out).is_some());
-        }
-    }
-
-    #[test]
-    fn the_chunks_of_a_blob_that_nobody_offers_any_more_are_dropped() {
-        let (mut downloads, mut out) = (Downloads::default(), Outbox::for_test(0, 0));
-        let (job, blob) = (crate::Digest::of(&[]), BlobId::of(&vec![0; 2 * CHUNK_BYTES]));
-        downloads.offer(job, blob, PeerId::for_test(1, 1), &out);
-        for second in 0..60 {
-            downloads.advance(|_| false, &Overlay::default(), &mut out);
-            if second == 0 {
-                downloads.on_chunk(job, blob, 0, vec![0; CHUNK_BYTES], &mut out);
-            }
-            assert!(second > 15 || downloads.active[&(job, blob)].chunks.len() == 1);
-            out.set_time(out.now() + out.timing.beat);
-        }
-        assert!(downloads.active.is_empty());
-    }
-
-    #[test]
-    fn a_dead_source_delays_a_whole_batch_once() {
-        let timing = crate::Timing::default();
-        let (home, abroad) = (|number| PeerId::for_test(0, number), |site| PeerId::for_test(site, 1));
-        assert_eq!(time_to_fetch(40, home(1), home(2)), timing.retry());
-        assert_eq!(time_to_fetch(40, home(1), abroad(1)), timing.chunk_timeout());
-        assert_eq!(time_to_fetch(40, abroad(1), PeerId::for_test(1, 2)), timing.chunk_timeout());
-    }
-}
+mod tests;
