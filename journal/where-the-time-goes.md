@@ -257,3 +257,4 @@ So [areas with no planner](no-planner.md) would not pay yet. They would spread n
 
 **The questions.** First on 24 machines in the first site, which is the fewest that has leaves and relays, and two in each other: does the file now cross at once, is a deputy ready when its planner dies, and does `submit` outlast its peer's power cut? No process on one machine can lose power.
 Then at full size: what do ten million premises take under one clock, and does their time fall from 100 cores to 900?
+One machine of 32 idle cores is asked what 30 peers of one thread gain on a million premises, and what a death costs them.
