@@ -95,7 +95,7 @@ A step took 35 ms, and moved 2,500 bytes a premise. The ninth round's search for
 | Four short runs, each from the last one's crossover | 0.16 in 5 s | 0.11 in 7 s. One long run at any heat stayed above 0.14 |
 | Grafts follow streets, skip drops that are in time, and mend twice as many sites each round | 6 s | 2.4 s |
 
-Weighted cuts are gone from the solver, since they alone needed factors. The checker still knows them. 0f3d04a4 has them, and the steps in double precision.
+Weighted cuts are gone from the solver, since they alone needed factors. [Better ones](weighted-cuts.md) came later. 0f3d04a4 has them, and the steps in double precision.
 
 | What lost | Result |
 |---|---|
@@ -122,7 +122,7 @@ A test lightens random cuts for as long as the checker passes them, and climbs o
 ## What is left
 
 - A region's root runs on one machine. A fleet shares only a country's districts, and the search.
-- A region's gap lies in many places, so branching will not close it. Those should be closed apart. Lauf at 4 km shows the same: its LP is at halves, 0.05% below the best plan.
+- A region's gap lies in many places, so branching will not close it. Those should be closed apart. We blamed that for Lauf at 4 km too, [wrongly](weighted-cuts.md).
 - With a reach the flows take ten times as long, since each site has some twenty ways in.
 - The relaxation still serves sites with a revenue that are too far, so its bound is low on such maps.
 - A large map's first good plan waits for five rounds of the LP. Until then it has the shortest routes, which cost 30 to 65% more.

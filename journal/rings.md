@@ -93,7 +93,7 @@ Maps of 400 to 800 towns, with a third or a half protected, are the smallest tha
 | Steps, and the dearest doubtful column of the core | 139, 43 | 256, 43 | Open after 865 and 300 |
 | The same, with the core's vertices too | 141, 62 | 489, 106 | |
 | The simplex, with reliability branching | 23, 33 | 51, 54 | Open after 69 and 240 |
-| **Steps, with pseudocosts from the children** (`pseudocosts.rs`) | 73, 26 | 213, 34 | 662, 223 |
+| **Steps, with pseudocosts from the children** (`linear/pseudocosts.rs`) | 73, 26 | 213, 34 | 662, 223 |
 
 Trials make the tree a fifth as large, but a node of the simplex takes 1 to 3 s, and one of steps 0.15 to 0.3. Pseudocosts cost nothing.
 

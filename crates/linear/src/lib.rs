@@ -6,10 +6,12 @@
 
 pub mod halpern;
 mod lists;
+mod pseudocosts;
 mod simplex;
 mod sliced;
 
 pub use lists::Lists;
+pub use pseudocosts::{Candidate, Pseudocosts};
 pub use simplex::{Basis, Simplex, Status};
 
 /// Long loops ask it, and then end with whatever they have.

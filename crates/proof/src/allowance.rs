@@ -40,7 +40,8 @@ pub fn for_passes(record: &Record) -> u64 {
         Record::Routes(RouteRecord::Nodes { cuts, nodes }) => {
             // Each node may price all the weights.
             let weights: u64 = cuts.iter().map(|cut| cut.weights.len() as u64).sum();
-            BYTES_PER_PASS * cuts.len() as u64 + (BYTES_PER_PASS + for_work(weights)) * nodes.len() as u64
+            let passes: u64 = cuts.iter().map(|cut| u64::from(cut.margin.max(1))).sum();
+            BYTES_PER_PASS * passes + (BYTES_PER_PASS + for_work(weights)) * nodes.len() as u64
         }
         Record::Rings(RingRecord::Plan(_)) => BYTES_PER_PASS,
         // A row visits the edges of the vertices that it names.

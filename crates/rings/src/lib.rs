@@ -16,7 +16,6 @@ mod lp;
 mod node;
 mod plan;
 mod presolve;
-mod pseudocosts;
 mod root;
 mod trees;
 mod tuning;

@@ -5,11 +5,10 @@ use crate::branching::History;
 use crate::heuristic;
 use crate::layout::Layout;
 use crate::lp::{Exact, Lp, Program, Saved};
-use crate::pseudocosts::Pseudocosts;
 use crate::tuning::{
     FRACTIONAL, NEARLY_WHOLE, NODE_ROUNDS, NODE_STALL, NODE_STEPS, ROUNDING_LEVELS, Trials, WHOLE,
 };
-use linear::Status;
+use linear::{Candidate, Pseudocosts, Status};
 use search::{Cost, Decision};
 
 pub enum Verdict {
@@ -80,13 +79,16 @@ impl Bounder {
                 return Verdict::Stopped;
             }
             if let Some((&last, (value, level))) = code.last().zip(parent) {
-                pseudocosts.learn(last, value, lp.level() - level);
+                let split = candidate(program, (last.variable() as usize, value));
+                pseudocosts.learn(split, last.included(), lp.level() - level);
             }
             // If the values are nearly whole the simplex method ends soon, and steps would not.
             let is_nearly_whole = lp.fractional(FRACTIONAL).count() < NEARLY_WHOLE;
-            match pseudocosts.choose(program, lp) {
+            match pseudocosts.choose(lp.fractional(FRACTIONAL).map(|own| candidate(program, own))) {
                 _ if is_closed => return Verdict::Closed,
-                Some(decision) if !is_nearly_whole => return Verdict::Split(decision),
+                Some(own) if !is_nearly_whole => {
+                    return Verdict::Split(Decision::new(own.column, own.value > 0.5));
+                }
                 _ => exact.reload(None),
             }
         }
@@ -114,6 +116,16 @@ impl Bounder {
             None if judge.closes(exact.lp.without_duals(program)) => Verdict::Closed,
             None => Verdict::Stopped,
         }
+    }
+}
+
+/// Once the core is decided the trees are nearly whole, so its columns come first, and the dear ones of those.
+fn candidate(program: &Program, (column, value): (usize, f64)) -> Candidate {
+    let dearness = ((program.costs[column] + 1.0) / program.typical).powf(0.25);
+    Candidate {
+        column: column as u32,
+        value,
+        guess: if program.is_of_core[column] { dearness } else { 0.3 * dearness },
     }
 }
 

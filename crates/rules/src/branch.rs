@@ -2,20 +2,21 @@
 
 use crate::crew::{Crew, News, Stop};
 use crate::forest::Forest;
-use crate::heuristic::{crossover, improved, repaired};
+use crate::heuristic::{crossover, improved, rounded};
 use crate::lp::Lp;
 use crate::model::Model;
-use crate::network::{LinkId, NONE};
+use crate::splits::{choose, is_whole};
 use crate::tuning::{
-    FRACTIONAL, NODE_HEURISTIC_SHARE, NODE_MOVES, NODE_ROUNDS, NODE_STEPS, SNAPSHOT_LINKS, VERTEX_STAKE,
-    WORK_PER_MOVE,
+    FIRST_DEBT, NODE_AGES, NODE_HEURISTIC_SHARE, NODE_MOVES, NODE_REST, NODE_ROUNDS, NODE_STEPS, SHARPENING,
+    SNAPSHOT_LINKS, WORK_PER_MOVE,
 };
+use linear::{Candidate, Pseudocosts};
 use search::{
     Code, Context, Cost, Decision, Expansion, Failure, Fragment, Place, Problem, Receipt, Solution, Trie,
 };
 use std::collections::VecDeque;
 use std::sync::mpsc::Sender;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 
 pub struct Tree {
     pub model: Arc<Model>,
@@ -24,6 +25,14 @@ pub struct Tree {
     pub root: LazyLock<Lp, Box<dyn FnOnce() -> Lp + Send>>,
     pub first: Solution,
     pub bound: Cost,
+    /// Of all this machine's cursors.
+    pub pseudocosts: Mutex<Pseudocosts>,
+}
+
+impl Tree {
+    fn pseudocosts(&self) -> MutexGuard<'_, Pseudocosts> {
+        self.pseudocosts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Problem for Tree {
@@ -44,16 +53,21 @@ impl Problem for Tree {
     }
 
     fn cursor(self: Arc<Self>) -> Box<dyn search::Cursor> {
-        let (code, above, receipt, proof, work, last_work, heuristic_work) = Default::default();
-        let node = Node { lp: self.root.clone(), tree: self, code, receipt, proof, work, heuristic_work };
+        let (code, above, split, receipt, proof, work, last_work) = Default::default();
+        let heuristic_work = FIRST_DEBT * self.model.network.links.len() as u64;
+        let node =
+            Node { lp: self.root.clone(), tree: self, code, split, receipt, proof, work, heuristic_work };
         Box::new(Cursor { node, above, crew: None, last_work })
     }
 }
 
+/// A node's choice, and the level of its LP.
+type Split = (Candidate, f64);
+
 struct Cursor {
     node: Node,
-    /// The LPs of the nearest ancestors, with their depths.
-    above: VecDeque<(usize, Lp)>,
+    /// The LPs of the nearest ancestors, with their depths and their splits.
+    above: VecDeque<(usize, Lp, Option<Split>)>,
     crew: Option<Crew>,
     last_work: u64,
 }
@@ -62,6 +76,8 @@ struct Node {
     tree: Arc<Tree>,
     code: Code,
     lp: Lp,
+    /// Its parent's, and then its own.
+    split: Option<Split>,
     receipt: Receipt,
     /// Of the nodes that were closed since it was last taken.
     proof: Option<Fragment>,
@@ -74,8 +90,8 @@ impl search::Cursor for Cursor {
     fn jump(&mut self, code: &[Decision]) {
         self.above.clear();
         let node = &mut self.node;
-        (node.code, node.lp, node.receipt, node.proof) =
-            (code.to_vec(), node.tree.root.clone(), Receipt::BLANK, None);
+        (node.code, node.lp, node.split, node.receipt, node.proof) =
+            (code.to_vec(), node.tree.root.clone(), None, Receipt::BLANK, None);
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
@@ -85,7 +101,7 @@ impl search::Cursor for Cursor {
         };
         let (node, best, cutoff) = (&mut self.node, context.best(), context.cutoff());
         let before = node.work;
-        let bound = |stop: &_, news: &_| node.bound(best.as_deref(), cutoff, stop, news);
+        let bound = |stop: &_, news: &_| node.expand(best.as_deref(), cutoff, stop, news);
         let expansion = crew.attend(context, |context| context.interrupted(), bound)?;
         self.last_work = (node.work - before).max(1);
         context.raise_bound(node.receipt.claim());
@@ -98,9 +114,12 @@ impl search::Cursor for Cursor {
 
     fn descend(&mut self, decision: Decision) {
         let node = &mut self.node;
-        match self.above.back().filter(|(depth, _)| *depth == node.code.len()) {
-            Some((_, lp)) => node.lp.clone_from(lp),
-            None => self.above.push_back((node.code.len(), node.lp.clone())),
+        match self.above.back().filter(|(depth, ..)| *depth == node.code.len()) {
+            Some((_, lp, split)) => {
+                node.lp.clone_from(lp);
+                node.split = *split;
+            }
+            None => self.above.push_back((node.code.len(), node.lp.clone(), node.split)),
         }
         if self.above.len() > (SNAPSHOT_LINKS / node.lp.values.len()).max(1) {
             self.above.pop_front();
@@ -112,7 +131,7 @@ impl search::Cursor for Cursor {
     fn ascend(&mut self) {
         self.node.code.pop();
         self.node.receipt = Receipt::BLANK;
-        self.above.pop_back_if(|(depth, _)| *depth > self.node.code.len());
+        self.above.pop_back_if(|(depth, ..)| *depth > self.node.code.len());
     }
 
     fn receipt(&self) -> Option<(Place, Receipt)> {
@@ -136,17 +155,17 @@ impl Node {
         let network = &tree.model.network;
         let seed = self.code.iter().fold(0, |seed, own| search::mix(seed ^ u64::from(own.variable())));
         self.lp.enter(network, &self.code);
-        let [least, usual, most] = NODE_ROUNDS;
+        self.lp.may_weigh = true;
+        let ([least, usual, most], [young, ageing, old], mut is_at_rest) = (NODE_ROUNDS, NODE_AGES, false);
         for round in 0.. {
             if self.lp.may_close(cutoff) && self.closes(cutoff)? {
                 return Ok(Expansion::Closed);
             } else if stop.is_set() {
                 return Ok(Expansion::Interrupted);
             }
-            let link = self.most_doubtful();
-            let is_whole = link.is_none_or(|link| self.doubt(link) < FRACTIONAL);
+            let (is_whole, is_ripe) = (is_whole(&self.lp), round >= least || is_at_rest);
             let is_due = (self.heuristic_work as f64) < NODE_HEURISTIC_SHARE * self.work as f64;
-            if round >= least && (is_whole && self.lp.cost < cutoff as f64 - 0.5 || is_due) {
+            if is_ripe && (is_whole && self.lp.cost < cutoff as f64 - 0.5 || is_due) {
                 let found = self.find_plan(best.filter(|_| is_due), seed ^ round, stop);
                 if found.cost < cutoff {
                     cutoff = found.cost;
@@ -155,34 +174,52 @@ impl Node {
                 }
             }
             let is_hopeful = self.lp.cost.max(2.0 * self.lp.bound - self.lp.cost) > cutoff as f64 - 1.0;
-            if round
-                >= if is_whole {
-                    most
-                } else if is_hopeful {
-                    usual
-                } else {
-                    least
-                }
-            {
-                return match (self.closes(cutoff)?, link) {
-                    (true, _) => Ok(Expansion::Closed),
-                    (_, Some(link)) => Ok(Expansion::Split(Decision::new(
-                        network.choice(link),
-                        self.lp.values[link as usize] > 0.5,
-                    ))),
-                    (_, None) => {
-                        Err(Failure(format!("node {:?} has no choice left, and will not close", self.code)))
-                    }
-                };
+            if is_ripe && round >= if is_whole { most } else { usual * u64::from(is_hopeful) } {
+                return if self.closes(cutoff)? { Ok(Expansion::Closed) } else { self.split() };
             }
-            self.lp.work = 0;
-            if round > 0 {
-                self.lp.renew_cuts(network, seed ^ round, stop);
+            (self.lp.work, self.lp.age) = (0, (young * ageing.powi(round as i32)).min(old) as u32);
+            let added = (round > 0).then(|| self.lp.renew_cuts(network, seed ^ round, stop));
+            if added != Some(0) || !self.is_converged(cutoff) || is_ripe {
+                self.lp.step(network, NODE_STEPS, cutoff as f64, stop);
+            } else {
+                is_at_rest = true;
             }
-            self.lp.step(network, NODE_STEPS, cutoff as f64, stop);
             self.work += self.lp.work;
         }
         Ok(Expansion::Interrupted)
+    }
+
+    fn is_converged(&self, cutoff: Cost) -> bool {
+        (self.lp.cost - self.lp.bound).abs() < NODE_REST * (cutoff as f64 - self.lp.bound)
+    }
+
+    fn split(&mut self) -> Result<Expansion, Failure> {
+        let network = &self.tree.model.network;
+        let chosen = choose(network, &self.lp, &self.tree.pseudocosts());
+        let own = chosen
+            .ok_or_else(|| Failure(format!("node {:?} has no choice left, and will not close", self.code)))?;
+        self.split = Some((own, self.lp.level()));
+        Ok(Expansion::Split(Decision::new(network.choice(own.column), own.value > 0.5)))
+    }
+
+    /// Bounds it, and learns what its parent's split has gained.
+    fn expand(
+        &mut self,
+        best: Option<&Solution>,
+        cutoff: Cost,
+        stop: &Stop,
+        news: &Sender<News>,
+    ) -> Result<Expansion, Failure> {
+        let parent = self.split.take().zip(self.code.last().copied());
+        let expansion = self.bound(best, cutoff, stop, news)?;
+        if let Some(((split, level), last)) = parent.filter(|_| !stop.is_set())
+            && self.tree.model.network.choice(split.column) == last.variable()
+        {
+            // A node that holds no plan has any bound.
+            let gain = (self.lp.level() - level).min(2.0 * (cutoff as f64 - level));
+            self.tree.pseudocosts().learn(split, last.included(), gain);
+        }
+        Ok(expansion)
     }
 
     /// By the checker's word.
@@ -205,7 +242,13 @@ impl Node {
     /// With `best` it takes the time to anneal.
     fn find_plan(&mut self, best: Option<&Solution>, seed: u64, stop: &Stop) -> Solution {
         let (network, guide) = (&self.tree.model.network, &self.lp.values);
-        let mut forest = repaired(network, guide, stop);
+        let (sharp, work) = if best.is_some() {
+            self.lp.clone().sharpened(network, SHARPENING, seed, stop)
+        } else {
+            (guide.clone(), 0)
+        };
+        self.heuristic_work += work;
+        let mut forest = rounded(network, &sharp, seed, stop);
         self.heuristic_work += WORK_PER_MOVE * 8 * network.links.len() as u64;
         if let Some(best) = best.and_then(|best| Forest::decode(network, &best.bytes)) {
             let (best, moves) = (crossover(network, best, forest.clone()), NODE_MOVES);
@@ -213,28 +256,5 @@ impl Node {
             (forest, self.heuristic_work) = (better, self.heuristic_work + WORK_PER_MOVE * tried);
         }
         forest.solution(network)
-    }
-
-    fn doubt(&self, link: LinkId) -> f64 {
-        self.lp.values[link as usize].min(1.0 - self.lp.values[link as usize])
-    }
-
-    /// `None` only if no vertex has a choice.
-    fn most_doubtful(&self) -> Option<LinkId> {
-        let network = &self.tree.model.network;
-        let options = network.vertices().map(|vertex| self.lp.options(network, vertex));
-        let links = options.filter(|options| options.clone().nth(1).is_some()).flatten();
-        let urgency = |&link: &LinkId| {
-            let (doubt, own) = (self.doubt(link).max(0.0), network.link(link));
-            // To bar a street's vertex bars both its directions, so it counts for more than the link that it is entered by.
-            let paid = |way: LinkId| network.link(way).cost as f64 * self.lp.values[way as usize];
-            let entry = || {
-                network.ways_in(own.head).map(paid).sum::<f64>()
-                    / (1.0 - self.lp.values[link as usize]).max(FRACTIONAL)
-            };
-            let stake = own.cost as f64 + if own.tail == NONE { VERTEX_STAKE * entry() } else { 0.0 };
-            (doubt >= FRACTIONAL, (doubt * doubt * (stake + 1.0)).to_bits(), own.cost)
-        };
-        links.max_by_key(urgency)
     }
 }

@@ -20,6 +20,7 @@ mod relaxation;
 mod root;
 mod row;
 mod separate;
+mod splits;
 mod tuning;
 
 pub use crew::{Crew, Stop};

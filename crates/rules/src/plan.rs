@@ -7,7 +7,7 @@ use crate::lp::{Lp, SavedLp};
 use crate::model::{Model, rejected};
 use proof::format::{Claim, Record, RouteRecord};
 use search::{Cost, Failure, Instance as _, Problem, Receipt, Solution};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 
 pub struct Plan {
     model: Arc<Model>,
@@ -44,7 +44,14 @@ impl Plan {
             )
         };
         let root = LazyLock::new(Box::new(root) as _);
-        let tree = Tree { model: model.clone(), checker: checker.clone(), root, first: best.clone(), bound };
+        let tree = Tree {
+            model: model.clone(),
+            checker: checker.clone(),
+            root,
+            first: best.clone(),
+            bound,
+            pseudocosts: Mutex::default(),
+        };
         let parts = Vec::from_iter(settled.is_none().then(|| Arc::new(tree) as _));
         Ok(Self { model, checker, settled, best, bound, parts })
     }

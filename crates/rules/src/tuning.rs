@@ -3,6 +3,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
+// Pinning
+
+/// Each rounds the whole map again.
+pub const PINNING_ROUNDS: u32 = 12;
+/// Of its cost, for taking a link against the way that the values do.
+pub const TURNING_PRICE: f64 = 0.05;
+/// Of one search for a route.
+pub const MOST_LABELS: usize = 200_000;
+
 // Grafting
 
 /// Of a unit of length, against the map's mean cost of one. A late site takes the lowest that brings it in time.
@@ -51,14 +60,22 @@ pub const OVERLAP: u8 = 5;
 pub const MOST_PATHS: usize = 100;
 /// They share their sources, and run on one thread.
 pub const SITES_IN_BATCH: usize = 512;
-/// Routes are measured along the links that are used more than each of these.
+/// Routes are measured along the links that are used more than each of these. Once cuts may be weighted, the last so
+/// many give way to random forests.
 pub const THRESHOLDS: [f64; 4] = [0.5, 0.25, 0.1, 0.02];
+pub const DRAWS: usize = 2;
 /// In a round, for each link. It is about half of what the round's steps take.
 pub const ROUTE_WORK: u64 = 100;
 /// For each threshold and exchange, in a round.
 pub const LATE_SITES: usize = 10;
 /// A link that is used less is idle.
 pub const SUPPORT: f64 = 0.01;
+/// A weighted cut takes as many times longer to complete and to check.
+pub const MOST_MARGIN: u32 = 12;
+/// A smaller one will do if it loses no more than this share of the violation.
+pub const MARGIN_LOSS: f64 = 0.2;
+/// In one site's flow.
+pub const MOST_ROUTES: usize = 100;
 /// A site is tried until it has failed this often.
 pub const MOST_HITS: u32 = 5;
 
@@ -76,11 +93,23 @@ pub const MOST_STEPS: u32 = 400;
 /// By these factors the duals' steps are shortened at the end, each for so many steps.
 pub const SETTLING: [u32; 3] = [5, 15, 45];
 pub const SETTLING_STEPS: u32 = 60;
-/// Before its values are rounded, each of so many runs moves the costs by this share more, with the steps of this age.
-pub const SHARPENING_RUNS: u32 = 8;
-pub const SHARPENING_PULL: f64 = 0.05;
+/// How values are made whole before they are rounded.
+#[derive(Clone, Copy)]
+pub struct Sharpening {
+    /// At most. Each moves the costs by the `pull` more, as a share of them.
+    pub runs: u32,
+    pub pull: f64,
+    pub steps: u32,
+    pub runs_to_cuts: u32,
+}
+
+pub const DISTRICT_SHARPENING: Sharpening = Sharpening { runs: 8, pull: 0.05, steps: 40, runs_to_cuts: 4 };
+/// Annealing cannot move a whole street's drops at once, so the last hundredth of a per cent must come from the LP.
+pub const SHARPENING: Sharpening = Sharpening { runs: 12, pull: 0.03, steps: 160, runs_to_cuts: 1 };
+/// It takes the steps of this age, and looks for no finer cuts than this.
 pub const SHARPENING_AGE: u32 = 8;
-pub const SHARPENING_STEPS: u32 = 40;
+pub const SHARPENING_TOLERANCE: f64 = 0.05;
+pub const UNDECIDED: Range<f64> = 0.1..0.9;
 /// Fewer columns than this are not worth another thread's waking.
 pub const LEAST_SHARD: usize = 1 << 13;
 
@@ -88,6 +117,11 @@ pub const LEAST_SHARD: usize = 1 << 13;
 
 /// A younger LP is no guide.
 pub const FIRST_GUIDE: u32 = 5;
+/// A younger one breaks enough plain cuts.
+pub const FIRST_WEIGHING: u32 = 8;
+/// Values are sharpened after so many rounds, once the last third of them have raised the bound by less than this share
+/// of the gap. The plan is then what is short.
+pub const SHARPENING_RISE: (usize, f64) = (12, 0.4);
 /// Until its bound is within this share of the gap of the plain optimum, the LP is a worse guide than that.
 pub const RIPE: f64 = 0.1;
 /// The checker sees the duals once they would close this share of the gap.
@@ -96,16 +130,19 @@ pub const AUDIT_GAIN: f64 = 0.02;
 pub const HEURISTIC_SHARE: f64 = 0.5;
 /// A move of the annealing, in entries of the LP.
 pub const WORK_PER_MOVE: u64 = 20;
-/// For each link in focus: while the plain solver still runs, in the first turn after it, and at most.
+/// For each link in focus: while the plain solver still runs, in the first turn after it, and at most, before values are sharpened and after.
 pub const QUICK_MOVES: u64 = 50;
 pub const FIRST_MOVES: u64 = 80;
-pub const MOST_MOVES: u64 = 2000;
+pub const MOST_MOVES: [u64; 2] = [2000, 200];
 /// So many share the annealing of one start. More would spend their time on crossover.
 pub const THREADS_OF_START: usize = 8;
 /// Progress is judged after so many rounds, and then whenever they have grown by half.
 pub const FIRST_EPOCH: u64 = 40;
 /// The search takes over unless this share of the gap has closed since.
 pub const LEAST_CLOSING: f64 = 0.05;
+/// The search takes over likewise, if it has so few links and so small a gap that it may end.
+pub const SEARCHING_RISE: (usize, f64) = (21, 0.15);
+pub const SEARCHABLE: (usize, f64) = (300_000, 0.002);
 /// The LP has settled once it finds no cut, and its bound and its cost differ by less than this share of the gap.
 pub const SETTLED: f64 = 0.03;
 /// The search then takes over after so many turns of the heuristics in vain.
@@ -169,12 +206,19 @@ pub const SHOWING_PAUSE: u32 = 5;
 
 /// Before a split: at least, while the LP might close the node, and while its values are whole.
 pub const NODE_ROUNDS: [u64; 3] = [3, 12, 40];
-pub const NODE_STEPS: u32 = 200;
+pub const NODE_STEPS: u32 = 150;
+/// They take the steps of this age at first, and of so many times that in each round, up to the last figure.
+pub const NODE_AGES: [f64; 3] = [25.0, 2.5, 300.0];
+/// A node is split at once if it finds no cut, and its bound and its cost differ by less than this share of its gap.
+pub const NODE_REST: f64 = 0.05;
 /// A value that is nearer than this to 0 or 1 is whole.
 pub const FRACTIONAL: f64 = 0.05;
-/// In the choice of a split, a vertex counts for so many of its links.
+/// In the choice of a split, a vertex counts for so many of its links, and the duals of long cuts for so many costs.
 pub const VERTEX_STAKE: f64 = 4.0;
+pub const DUAL_STAKE: f64 = 30.0;
 pub const NODE_HEURISTIC_SHARE: f64 = 0.15;
-pub const NODE_MOVES: u64 = 300;
+/// A cursor begins with so much of that work for each link, or other workers would wait for its first splits.
+pub const FIRST_DEBT: u64 = 500;
+pub const NODE_MOVES: u64 = 100;
 /// A cursor keeps its ancestors' LPs while they have no more links than this together.
 pub const SNAPSHOT_LINKS: usize = 1 << 21;

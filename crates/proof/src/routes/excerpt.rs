@@ -3,7 +3,7 @@
 //! An arc from outside comes from the root [`OUTSIDE`], and is longer by the shortest route to its tail. So the last
 //! stretch of any route is a route here, and no longer. A cut that passes here would pass in the whole network.
 
-use super::cut::{Ways, distances_to};
+use super::cut::{Ways, light_ways_to};
 use crate::network::FAR;
 use crate::rejection::{ensure, rejection};
 use crate::{Checked, Cost, Vertex};
@@ -196,8 +196,8 @@ impl Notary<'_> {
         let place = places.get(site as usize).ok_or_else(|| rejection!("a cut has no site"))?;
         ensure!(closed.is_sorted_by(|a, b| a < b), "a cut's arcs are out of order");
         ensure!(closed.iter().all(|&arc| tail(arc).is_some()), "a cut has an arc that is out of range");
-        let added = |arc| closed.binary_search(&arc).is_err().then_some(0);
-        let reached = distances_to(self, site, place.limit.map_or(FAR - 1, u64::from), added);
+        let weight = |arc| u32::from(closed.binary_search(&arc).is_ok());
+        let reached = light_ways_to(self, site, place.limit.map_or(FAR - 1, u64::from), 1, weight);
         ensure!(reached.keys().all(|&vertex| !places[vertex as usize].is_root), "a short route avoids a cut");
         Ok(())
     }

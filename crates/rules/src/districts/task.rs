@@ -8,7 +8,7 @@ use crate::heuristic::{improved, repaired};
 use crate::lp::{Lp, SavedLp};
 use crate::model::rejected;
 use crate::network::{LinkId, NONE, Network, Part, Vertex};
-use crate::tuning::{DISTRICT_REST, TIME_PER_LINK};
+use crate::tuning::{DISTRICT_REST, DISTRICT_SHARPENING, TIME_PER_LINK};
 use proof::routes::excerpt::{Excerpt, SHIFT};
 use search::tasks::{Block, Output, Task};
 use search::{Context, Failure, Unheeded};
@@ -80,8 +80,10 @@ fn improve(Order { excerpt, choices, effort }: Order, stop: &Stop) -> Result<Opt
             };
             Vec::from_iter(own.links.iter().map(value))
         };
-        let (guide, sharp) =
-            (guide_of(&lp.values), guide_of(&lp.sharpened(&open.network, effort.seed, stop)));
+        let (guide, sharp) = (
+            guide_of(&lp.values),
+            guide_of(&lp.sharpened(&open.network, DISTRICT_SHARPENING, effort.seed, stop).0),
+        );
         let starts = [repaired(&own.network, &sharp, stop)];
         let (plan, _) = improved(
             &own.network,

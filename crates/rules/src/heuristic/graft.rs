@@ -39,7 +39,12 @@ pub fn graft(network: &Network, mut forest: Forest, guide: &[f64], stop: &Stop) 
             if route == FAR || route > limit && quotas[root as usize] > 0 {
                 quotas.get_mut(root as usize).into_iter().for_each(|quota| *quota -= 1);
                 let choice = choices.iter().find(|choice| choice[site as usize].1 <= limit);
-                follow(network, &mut forest, &mut routes, choice.unwrap_or(&shortest), site);
+                follow(
+                    network,
+                    &mut forest,
+                    &mut routes,
+                    route_to(network, choice.unwrap_or(&shortest), site),
+                );
             }
         }
     }
@@ -111,17 +116,27 @@ fn ways_to(network: &Network, sites: &[Vertex]) -> Vec<bool> {
     is_wanted
 }
 
-/// A vertex takes its link of the new route only if that is shorter, so no route grows and no cycle closes.
-fn follow(network: &Network, forest: &mut Forest, routes: &mut [(i64, Vertex)], new: &Routes, site: Vertex) {
-    let before = |&vertex: &Vertex| {
-        Some(network.link(new[vertex as usize].0).tail).filter(|&tail| !network.is_root(tail))
+/// From its root on.
+fn route_to(network: &Network, routes: &Routes, site: Vertex) -> impl Iterator<Item = LinkId> + use<> {
+    let before = |&link: &LinkId| {
+        let tail = network.link(link).tail;
+        (!network.is_root(tail)).then(|| routes[tail as usize].0)
     };
-    for vertex in Vec::from_iter(std::iter::successors(Some(site), before)).into_iter().rev() {
-        let link = network.link(new[vertex as usize].0);
-        let (before, root) = routes[link.tail as usize];
-        if before + i64::from(link.length) < routes[vertex as usize].0 {
-            forest.chosen[vertex as usize] = new[vertex as usize].0;
-            routes[vertex as usize] = (before + i64::from(link.length), root);
+    Vec::from_iter(std::iter::successors(Some(routes[site as usize].0), before)).into_iter().rev()
+}
+
+/// A vertex takes its link of the new route only if that is shorter, so no route grows and no cycle closes.
+pub fn follow(
+    network: &Network,
+    forest: &mut Forest,
+    routes: &mut [(i64, Vertex)],
+    new: impl IntoIterator<Item = LinkId>,
+) {
+    for id in new {
+        let Link { tail, head, length, .. } = *network.link(id);
+        let (before, root) = routes[tail as usize];
+        if before + i64::from(length) < routes[head as usize].0 {
+            (forest.chosen[head as usize], routes[head as usize]) = (id, (before + i64::from(length), root));
         }
     }
 }

@@ -3,6 +3,7 @@
 mod anneal;
 mod crossover;
 mod graft;
+mod pinning;
 mod rounding;
 mod windows;
 
@@ -19,7 +20,12 @@ use rayon::prelude::*;
 
 /// The guide's own forest, mended.
 pub fn repaired(network: &Network, guide: &[f64], stop: &Stop) -> Forest {
-    graft::graft(network, rounding::round(network, guide), guide, stop)
+    graft::graft(network, rounding::round(network, guide, Forest::empty(network)), guide, stop)
+}
+
+/// The same of an LP's values, which have routes in time to offer.
+pub fn rounded(network: &Network, values: &[f64], seed: u64, stop: &Stop) -> Forest {
+    graft::graft(network, pinning::round_in_time(network, values, seed, stop), values, stop)
 }
 
 /// Anneals each start where it differs from the guide, and gives `best` what was gained. Also returns the moves tried.

@@ -1,7 +1,7 @@
 //! From a guide to a forest, which need not keep the rule.
 
 use crate::forest::Forest;
-use crate::network::{LinkId, NONE, Network};
+use crate::network::{LinkId, NONE, Network, Vertex};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use steiner::graph::EdgeId;
@@ -22,16 +22,15 @@ pub fn share(network: &Network, guide: &[f64], link: LinkId) -> f64 {
     (guide[link as usize] + back).min(1.0)
 }
 
-/// Prim's algorithm, on the most used links and then the cheapest. It may miss a site that must be served.
-pub fn round(network: &Network, guide: &[f64]) -> Forest {
+/// Prim's algorithm goes on from the forest, on the most used links and then the cheapest. It may miss a site that must be served.
+pub fn round(network: &Network, guide: &[f64], mut forest: Forest) -> Forest {
     const GRADES: f64 = 64.0;
     let rank = |&link: &LinkId| {
         let used = guide[link as usize] + share(network, guide, link) / 4.0;
         ((GRADES * used).round() as u32, Reverse(network.link(link).cost), link)
     };
-    let mut forest = Forest::empty(network);
-    let mut heap =
-        BinaryHeap::from_iter((0..network.roots).flat_map(|root| network.ways_out(root)).map(rank));
+    let begun = (0..network.points.len() as Vertex).filter(|&vertex| forest.has(network, vertex));
+    let mut heap = BinaryHeap::from_iter(begun.flat_map(|vertex| network.ways_out(vertex)).map(rank));
     while let Some((.., link)) = heap.pop() {
         let head = network.link(link).head;
         let is_unwanted = network.point(head).is_site() && guide[network.absence(head) as usize] > 0.5;

@@ -31,9 +31,13 @@ impl SharedCut {
 }
 
 fn pass(network: &Network, checker: &proof::routes::Network, cut: &Cut) -> Checked<PassedCut> {
-    let mut weights = Vec::from_iter(cut.links.iter().map(|&link| (network.choice(link), 1)));
+    let mut weights =
+        Vec::from_iter(cut.weights().map(|(link, weight)| (network.choice(link), weight.into())));
     weights.sort_unstable();
-    proof::routes::pass(checker, RouteCut { site: network.in_file(cut.site), margin: 1, weights })
+    proof::routes::pass(
+        checker,
+        RouteCut { site: network.in_file(cut.site), margin: cut.margin.into(), weights },
+    )
 }
 
 /// A cut that the checker refuses is a bug. It costs only its share of the bound.

@@ -3,9 +3,7 @@
 use super::Lp;
 use crate::crew::Stop;
 use crate::network::Network;
-use crate::tuning::{
-    SETTLING, SETTLING_STEPS, SHARPENING_AGE, SHARPENING_PULL, SHARPENING_RUNS, SHARPENING_STEPS,
-};
+use crate::tuning::{SETTLING, SETTLING_STEPS, SHARPENING_AGE, SHARPENING_TOLERANCE, Sharpening, UNDECIDED};
 
 impl Lp {
     /// Brings the duals to rest on the rows that it has, by ever shorter steps. The values come nearer to keeping those.
@@ -18,24 +16,35 @@ impl Lp {
         self.age = age;
     }
 
-    /// Values that are nearly whole. What is used becomes ever cheaper, and what is not dearer, with a little luck for the halves.
-    pub fn sharpened(mut self, network: &Network, seed: u64, stop: &Stop) -> Vec<f64> {
-        self.age = SHARPENING_AGE;
-        for run in (1..=SHARPENING_RUNS).take_while(|_| !stop.is_set()) {
+    /// Values that are nearly whole, and the work. What is used becomes ever cheaper, and what is not dearer, with a
+    /// little luck for the halves.
+    pub fn sharpened(
+        mut self,
+        network: &Network,
+        pace: Sharpening,
+        seed: u64,
+        stop: &Stop,
+    ) -> (Vec<f64>, u64) {
+        (self.age, self.tolerance, self.work) = (SHARPENING_AGE, self.tolerance.max(SHARPENING_TOLERANCE), 0);
+        let mut before = usize::MAX;
+        for run in (1..=pace.runs).take_while(|_| !stop.is_set()) {
             let bias = |(link, value): (usize, &f64)| {
                 let luck = (search::mix(seed ^ link as u64) % 1024) as f64 / 1024.0 - 0.5;
-                SHARPENING_PULL
-                    * f64::from(run)
-                    * network.links[link].cost as f64
-                    * (0.5 - value + luck / 5.0)
+                pace.pull * f64::from(run) * network.links[link].cost as f64 * (0.5 - value + luck / 5.0)
             };
             self.biases = self.values.iter().enumerate().map(bias).collect();
             self.price(network);
-            if run % (SHARPENING_RUNS / 2) == 0 {
-                self.renew_cuts(network, seed, stop);
+            if run % pace.runs_to_cuts == 0 {
+                self.renew_cuts(network, seed ^ u64::from(run), stop);
             }
-            self.step(network, SHARPENING_STEPS, self.bound, stop);
+            self.step(network, pace.steps, self.bound, stop);
+            // Some values cannot go the way that they lean.
+            let undecided = self.values.iter().filter(|own| UNDECIDED.contains(own)).count();
+            if undecided == 0 || run > pace.runs / 2 && 20 * undecided.abs_diff(before) < before {
+                break;
+            }
+            before = undecided;
         }
-        self.values
+        (self.values, self.work)
     }
 }

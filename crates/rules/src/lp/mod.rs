@@ -63,6 +63,8 @@ pub struct Lp {
     hits: Hits,
     /// Of the search for cuts. It falls as they run out.
     tolerance: f64,
+    /// Whether that search may find weighted cuts. A district cannot hand them in.
+    pub may_weigh: bool,
     /// In rounds.
     pub age: u32,
     /// What the duals show, in floating point.
@@ -89,6 +91,7 @@ impl Lp {
             cuts: saved.cuts.into_iter().map(priced).collect(),
             values: saved.values.into_iter().map(f64::from).collect(),
             tolerance: TOLERANCES[0],
+            may_weigh: false,
             age: saved.age,
             reduced,
             broken,
@@ -125,6 +128,19 @@ impl Lp {
         self.price(network);
     }
 
+    /// For each link, the duals of the long and the weighted cuts that it is in.
+    pub fn stakes(&self, network: &Network) -> Vec<f64> {
+        let mut stakes = vec![0.0; self.values.len()];
+        for own in self
+            .cuts
+            .iter()
+            .filter(|own| own.dual > 0.0 && (own.shared.cut.margin > 1 || own.shared.cut.size() > SHORT_ROW))
+        {
+            own.shared.cut.for_each_share(network, |link, share| stakes[link as usize] += share * own.dual);
+        }
+        stakes
+    }
+
     fn forget_broken(&mut self) {
         if let Some(row) = self.broken.take() {
             *self.dual(row) = 0.0;
@@ -141,6 +157,11 @@ impl Lp {
     /// Whether the checker might find that the duals reach it. Bounds are rounded up.
     pub fn may_close(&self, cutoff: Cost) -> bool {
         self.bound > cutoff as f64 * (1.0 - 1e-13) - 1.0
+    }
+
+    /// A guess at its optimum.
+    pub fn level(&self) -> f64 {
+        self.cost.midpoint(self.bound)
     }
 
     /// The links that the node leaves the vertex.
@@ -164,7 +185,7 @@ impl Lp {
             (network, &self.constants.streets),
             &self.values,
             &mut self.hits,
-            self.tolerance,
+            (self.tolerance, self.may_weigh),
             seed,
             stop,
         );
@@ -261,7 +282,7 @@ impl Lp {
         }
         for own in self.cuts.iter().filter(|own| own.dual > 0.0) {
             self.bound += own.dual;
-            own.shared.cut.terms(network).for_each(|link| reduced[link as usize] -= own.dual);
+            own.shared.cut.for_each_share(network, |link, share| reduced[link as usize] -= share * own.dual);
         }
         for vertex in network.vertices() {
             let costs = self.options(network, vertex).map(|link| reduced[link as usize]);
@@ -284,19 +305,19 @@ impl Source for (&Lp, &Network) {
     }
 
     #[inline]
-    fn row(&self, row: usize, mut visit: impl FnMut(LinkId)) -> (f32, Start) {
+    fn row(&self, row: usize, mut visit: impl FnMut(LinkId, f32)) -> (f32, Start) {
         let (&(lp, network), mut sum) = (self, 0.0);
-        let add = |link: LinkId| {
-            sum += lp.values[link as usize];
-            visit(link);
+        let mut add = |link: LinkId, share: f64| {
+            sum += share * lp.values[link as usize];
+            visit(link, share as f32);
         };
         let (sign, value) = match row.checked_sub(lp.feeds.len()) {
             Some(cut) => {
-                lp.cuts[cut].shared.cut.terms(network).for_each(add);
+                lp.cuts[cut].shared.cut.for_each_share(network, add);
                 (1.0, lp.cuts[cut].dual)
             }
             None => {
-                feed(network, row as LinkId).for_each(add);
+                feed(network, row as LinkId).for_each(|link| add(link, 1.0));
                 (-1.0, lp.feeds[row])
             }
         };

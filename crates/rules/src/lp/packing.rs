@@ -20,8 +20,8 @@ pub trait Source: Sync {
 
     fn rows(&self) -> usize;
 
-    /// Returns its sign too, and visits each of its links.
-    fn row(&self, row: usize, visit: impl FnMut(LinkId)) -> (f32, Start);
+    /// Returns its sign too, and visits each of its links with its factor.
+    fn row(&self, row: usize, visit: impl FnMut(LinkId, f32)) -> (f32, Start);
 
     fn column(&self, link: LinkId) -> Start;
 }
@@ -36,12 +36,13 @@ pub struct Row {
     step: f32,
 }
 
-/// A row's terms in one shard.
+/// A row's terms in one shard that have one factor.
 struct Stretch {
     shard: u32,
     /// Its row's place among the batch's own rows, or else among its shared ones.
     row: u32,
     is_piece: bool,
+    factor: f32,
     slots: Range<u32>,
 }
 
@@ -49,7 +50,7 @@ struct Stretch {
 #[derive(Default)]
 pub struct Batch {
     own: Vec<Row>,
-    /// They reach into several shards.
+    /// They reach into several shards, or have several factors.
     pub shared: Vec<Row>,
     /// They have no column, and yet a dual or a lack.
     pub stuck: Vec<Row>,
@@ -61,34 +62,46 @@ pub struct Batch {
 impl Batch {
     pub fn new(lp: &impl Source, layout: &Layout, rows: Range<usize>) -> Self {
         let (mut batch, balance) = (Self::default(), lp.balance());
+        let mut partial = Vec::new();
         for index in rows {
             let (mut first, slots) = (batch.slots.len(), &mut batch.slots);
-            let (sign, start) = lp.row(index, |link| {
-                slots.extend(Some(layout.slots[link as usize]).filter(|&slot| slot != NONE))
+            let (sign, start) = lp.row(index, |link, factor| match layout.slots[link as usize] {
+                NONE => {}
+                slot if factor == 1.0 => slots.push(slot),
+                slot => partial.push((factor.to_bits(), slot)),
             });
             let (slots, weight) = (&mut slots[first..], (1.0 + start.value / balance).sqrt());
-            let step = (weight * balance / slots.len() as f64) as f32;
+            let mass = slots.len() as f32 + partial.iter().map(|own| f32::from_bits(own.0)).sum::<f32>();
+            let step = (weight * balance) as f32 / mass;
             let row = Row { index: index as u32, start, sign, weight: weight as f32, step };
             let shard_of = |slot: &u32| slot / SLOTS as u32;
-            let is_piece = slots.iter().any(|slot| shard_of(slot) != shard_of(&slots[0]));
-            if slots.is_empty() {
+            let is_piece =
+                !partial.is_empty() || slots.iter().any(|slot| shard_of(slot) != shard_of(&slots[0]));
+            if mass == 0.0 {
                 batch.stuck.extend((start.slope > 0.0 || start.value > 0.0).then_some(row));
                 continue;
             } else if is_piece {
                 slots.sort_unstable();
             }
             let rows = if is_piece { &mut batch.shared } else { &mut batch.own };
-            for piece in slots.chunk_by(|a, b| shard_of(a) == shard_of(b)) {
-                let slots = first as u32..(first + piece.len()) as u32;
+            partial.sort_unstable();
+            let whole = slots.chunk_by(|a, b| shard_of(a) == shard_of(b)).map(|own| (1.0, own[0], own.len()));
+            let parts = partial.chunk_by(|a, b| (a.0, shard_of(&a.1)) == (b.0, shard_of(&b.1)));
+            for (factor, slot, count) in
+                whole.chain(parts.map(|own| (f32::from_bits(own[0].0), own[0].1, own.len())))
+            {
+                let slots = first as u32..(first + count) as u32;
                 batch.stretches.push(Stretch {
-                    shard: shard_of(&piece[0]),
+                    shard: shard_of(&slot),
                     row: rows.len() as u32,
                     is_piece,
+                    factor,
                     slots,
                 });
-                first += piece.len();
+                first += count;
             }
             rows.push(row);
+            batch.slots.extend(partial.drain(..).map(|own| own.1));
         }
         batch.stretches.sort_by_key(|own| own.shard);
         batch
@@ -102,8 +115,8 @@ pub struct Packed {
     pub pieces: Vec<u32>,
 }
 
-/// A row, its place among the shared ones if it is one, and its slots in one shard.
-type Terms<'a> = (&'a Row, u32, &'a [u32]);
+/// A row, its place among the shared ones if it is one, and some of its slots in one shard, with their factor.
+type Terms<'a> = (&'a Row, u32, &'a [u32], f32);
 
 pub fn pack(lp: &impl Source, batches: &[Batch], number: u32, columns: &Columns) -> Packed {
     let ([mut rows, mut pieces], mut before) = ([const { Vec::<Terms>::new() }; 2], 0);
@@ -115,8 +128,8 @@ pub fn pack(lp: &impl Source, batches: &[Batch], number: u32, columns: &Columns)
                 if own.is_piece { (&batch.shared, &mut pieces) } else { (&batch.own, &mut rows) };
             let (row, slots) =
                 (&all[own.row as usize], &batch.slots[own.slots.start as usize..own.slots.end as usize]);
-            slots.iter().for_each(|&slot| masses[slot as usize % SLOTS] += row.weight);
-            list.push((row, before + own.row, slots));
+            slots.iter().for_each(|&slot| masses[slot as usize % SLOTS] += row.weight * own.factor);
+            list.push((row, before + own.row, slots, own.factor));
         }
         before += batch.shared.len() as u32;
     }
@@ -126,9 +139,9 @@ pub fn pack(lp: &impl Source, batches: &[Batch], number: u32, columns: &Columns)
         shard.rows.push(in_lanes(depth, block.iter().map(|own| own.0)));
     }
     for (depth, block) in pack_terms(&mut pieces, &mut shard.terms_of_pieces) {
-        shard
-            .pieces
-            .push(Pieces { depth, rows: std::array::from_fn(|lane| block.get(lane).map_or(0, |own| own.1)) });
+        let rows = std::array::from_fn(|lane| block.get(lane).map_or(0, |own| own.1));
+        let factors = std::array::from_fn(|lane| block.get(lane).map_or(0.0, |own| own.3));
+        shard.pieces.push(Pieces { depth, rows, factors });
     }
     shard.sums = vec![[0.0; LANES]; shard.pieces.len()];
     Packed {
@@ -177,7 +190,7 @@ fn pack_terms<'a>(rows: &'a mut [Terms], terms: &mut Vec<[u16; LANES]>) -> Vec<(
     let pack = |block: &'a [Terms]| {
         let (first, depth) = (terms.len(), block[0].2.len());
         terms.resize(first + depth, [VOID; LANES]);
-        for (lane, (.., slots)) in block.iter().enumerate() {
+        for (lane, (_, _, slots, _)) in block.iter().enumerate() {
             terms[first..].iter_mut().zip(*slots).for_each(|(term, &slot)| term[lane] = slot as u16);
         }
         (depth, block)

@@ -50,7 +50,7 @@ impl SavedLp {
             let dual = *price as f64 / f64::from(1 << SHIFT);
             match renumbered(terms, place, link) {
                 Terms::Feed(link) => *self.feeds.get_mut(link as usize)? = dual,
-                Terms::Cut(site, links) => self.cuts.push(SavedCut { cut: Cut { site, links }, dual }),
+                Terms::Cut(site, links) => self.cuts.push(SavedCut { cut: Cut::plain(site, links), dual }),
             }
         }
         self.fits(&part.network).then_some(self)
@@ -59,8 +59,11 @@ impl SavedLp {
     /// The other way round. A price loses the digits that would only make it larger on its way.
     pub fn into_rows(self, part: &Part) -> Vec<Row> {
         let feeds = self.feeds.into_iter().zip(0..).map(|(dual, link)| (Terms::Feed(link), dual));
-        let cuts =
-            self.cuts.into_iter().map(|SavedCut { cut, dual }| (Terms::Cut(cut.site, cut.links), dual));
+        let cuts = self
+            .cuts
+            .into_iter()
+            .filter(|own| own.cut.margin == 1)
+            .map(|SavedCut { cut, dual }| (Terms::Cut(cut.site, cut.links), dual));
         let row = |(terms, dual): (Terms, f64)| Row {
             terms: renumbered(&terms, |site| part.vertices[site as usize], |link| part.links[link as usize]),
             price: (f64::from_bits((dual.to_bits() + (1 << 36)) >> 37 << 37) * f64::from(1 << SHIFT)) as u64,

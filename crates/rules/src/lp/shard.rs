@@ -29,11 +29,12 @@ pub struct Rows {
     pub duals: Variables,
 }
 
-/// This shard's terms of some rows that reach beyond it.
+/// This shard's terms of some rows that reach beyond it. Those of one piece have one factor.
 pub struct Pieces {
     pub depth: usize,
     /// Their places among such rows.
     pub rows: [u32; LANES],
+    pub factors: Lanes,
 }
 
 #[derive(Clone, Copy)]
@@ -129,9 +130,9 @@ impl Shard {
     /// `shared` has the signed changes of the rows that reach beyond it.
     pub fn step(&mut self, shared: &[f32], pace: Pace) {
         let mut rest = &self.terms_of_pieces[..];
-        for Pieces { depth, rows } in &self.pieces {
+        for Pieces { depth, rows, factors } in &self.pieces {
             let terms = rest.split_off(..*depth).unwrap_or_default();
-            scatter(terms, from_fn(|i| shared[rows[i] as usize]), &mut self.pulls);
+            scatter(terms, from_fn(|i| factors[i] * shared[rows[i] as usize]), &mut self.pulls);
         }
         pulp::Arch::new().dispatch(StepColumns(self, pace));
         let mut rest = &self.terms[..];
@@ -141,7 +142,8 @@ impl Shard {
         }
         let mut rest = &self.terms_of_pieces[..];
         for (pieces, sums) in self.pieces.iter().zip(&mut self.sums) {
-            *sums = gather(rest.split_off(..pieces.depth).unwrap_or_default(), &self.reflected);
+            let plain = gather(rest.split_off(..pieces.depth).unwrap_or_default(), &self.reflected);
+            *sums = from_fn(|i| pieces.factors[i] * plain[i]);
         }
     }
 

@@ -248,7 +248,7 @@ impl<'a> Flows<'a> {
         let mut links = Box::<[_]>::from(&self.full[..]);
         links.sort_unstable();
         links.iter().for_each(|&link| self.change_room(link, 1.0));
-        let row = Cut { site, links };
+        let row = Cut::plain(site, links);
         let is_broken = row.slack(self.network, self.values) < -VIOLATION;
         self.rows.extend(is_broken.then_some(row));
         is_broken

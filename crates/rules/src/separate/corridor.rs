@@ -10,33 +10,35 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 /// All roots are one vertex here.
-const ROOT: u32 = 0;
-const SITE: u32 = 1;
+pub const ROOT: u32 = 0;
+pub const SITE: u32 = 1;
 
 #[derive(Clone, Copy)]
 pub struct Lane {
     /// Its last.
     pub link: LinkId,
     /// Its tail and its head.
-    ends: [u32; 2],
-    length: u32,
+    pub ends: [u32; 2],
+    pub length: u32,
 }
 
 pub struct Corridor {
     pub lanes: Vec<Lane>,
-    limit: i64,
+    pub limit: i64,
     /// For each vertex, no route is shorter from it to the site, and from a root to it.
-    remaining: Vec<[i64; 2]>,
+    pub remaining: Vec<[i64; 2]>,
 }
 
 /// The open lanes that leave each vertex or that enter it, as linked lists, and the shortest ways along them.
 struct Side {
-    /// For each vertex: its distance, or the least that leads to no route in time if that is less; and its last lane.
+    margin: usize,
+    /// For each vertex, and each weight below the margin: the shortest way that is no heavier.
+    distances: Vec<i64>,
+    /// For each vertex: the longest way that can lead to a route in time, and its last lane.
     vertices: Vec<(i64, u32)>,
-    is_reached: Vec<bool>,
-    /// The lane before it in its list, its other end and its length.
-    open: Vec<[u32; 3]>,
-    heap: BinaryHeap<Reverse<(i64, u32)>>,
+    /// The lane before it in its list, its other end, its length and its weight.
+    open: Vec<[u32; 4]>,
+    heap: BinaryHeap<Reverse<(i64, u32, u32)>>,
 }
 
 impl Corridor {
@@ -72,50 +74,66 @@ impl Corridor {
         Self { lanes, limit, remaining }
     }
 
-    /// Opens the lanes in their order. `None` once the cut's values add up to over `most`.
-    pub fn cut(&self, value: impl Fn(LinkId) -> f64, most: f64, work: &mut u64) -> Option<Box<[LinkId]>> {
+    /// Opens the lanes in their order. Each gets its `least` weight, or as much more as keeps the routes that it
+    /// completes from being lighter than the margin. `None` once the cut's values add up to over `most` of that.
+    pub fn cut(
+        &self,
+        (margin, least): (u8, impl Fn(LinkId) -> u8),
+        value: impl Fn(LinkId) -> f64,
+        most: f64,
+        work: &mut u64,
+    ) -> Option<Vec<(LinkId, u8)>> {
         let mut sides = [ROOT, SITE].map(|origin| {
-            let too_long = |remaining: &[i64; 2]| (self.limit + 1 - remaining[origin as usize], u32::MAX);
-            let vertices = Vec::from_iter(self.remaining.iter().map(too_long));
-            let is_reached = vec![false; vertices.len()];
-            let mut side = Side { vertices, is_reached, open: Vec::new(), heap: BinaryHeap::new() };
-            (side.vertices[origin as usize].0, side.is_reached[origin as usize]) = (0, true);
-            side
+            let longest = |remaining: &[i64; 2]| (self.limit - remaining[origin as usize], u32::MAX);
+            let (vertices, margin) =
+                (Vec::from_iter(self.remaining.iter().map(longest)), usize::from(margin));
+            let mut distances = vec![FAR; margin * vertices.len()];
+            distances[margin * origin as usize..][..margin].fill(0);
+            Side { margin, distances, vertices, open: Vec::new(), heap: BinaryHeap::new() }
         });
-        let (mut links, mut sum) = (Vec::new(), 0.0);
+        let (mut terms, mut sum, last) = (Vec::new(), 0.0, usize::from(margin) - 1);
         for &Lane { link, ends: [tail, head], length } in &self.lanes {
-            if sides[0].distance(tail) + i64::from(length) + sides[1].distance(head) > self.limit {
-                *work += sides[0].open(tail, head, length) + sides[1].open(head, tail, length);
-                continue;
+            let (before, after, room) =
+                (sides[0].of(tail), sides[1].of(head), self.limit - i64::from(length));
+            let completes = |&all: &usize| (0..=all).any(|own| before[own] + after[all - own] <= room);
+            let lightest = (before[last] + after[last] <= room).then(|| (0..=last).find(completes)).flatten();
+            let weight = lightest.map_or(0, |own| margin - own as u8).max(least(link));
+            if weight < margin {
+                *work +=
+                    sides[0].open([tail, head], length, weight) + sides[1].open([head, tail], length, weight);
             }
-            links.push(link);
-            sum += value(link);
-            if sum > most {
-                return None;
+            if weight > 0 {
+                terms.push((link, weight));
+                sum += f64::from(weight) * value(link);
+                if sum > most * f64::from(margin) {
+                    return None;
+                }
             }
         }
-        links.sort_unstable();
-        Some(links.into())
+        Some(terms)
     }
 }
 
 impl Side {
-    fn distance(&self, vertex: u32) -> i64 {
-        if self.is_reached[vertex as usize] { self.vertices[vertex as usize].0 } else { FAR }
+    fn of(&self, vertex: u32) -> &[i64] {
+        &self.distances[self.margin * vertex as usize..][..self.margin]
     }
 
     /// Returns the work.
-    fn open(&mut self, from: u32, to: u32, length: u32) -> u64 {
+    fn open(&mut self, [from, to]: [u32; 2], length: u32, weight: u8) -> u64 {
         let before = std::mem::replace(&mut self.vertices[from as usize].1, self.open.len() as u32);
-        self.open.push([before, to, length]);
-        self.offer(to, self.distance(from) + i64::from(length));
+        self.open.push([before, to, length, weight.into()]);
+        for borne in 0..self.margin - usize::from(weight) {
+            self.offer(to, borne as u32 + u32::from(weight), self.of(from)[borne] + i64::from(length));
+        }
         let mut work = 1;
-        while let Some(Reverse((distance, vertex))) = self.heap.pop() {
-            let (known, mut lane) = self.vertices[vertex as usize];
-            while let Some(&[before, next, length]) =
-                self.open.get(lane as usize).filter(|_| distance == known)
+        while let Some(Reverse((distance, borne, vertex))) = self.heap.pop() {
+            let (is_current, mut lane) =
+                (distance == self.of(vertex)[borne as usize], self.vertices[vertex as usize].1);
+            while let Some(&[before, next, length, weight]) =
+                self.open.get(lane as usize).filter(|_| is_current)
             {
-                self.offer(next, distance + i64::from(length));
+                self.offer(next, borne + weight, distance + i64::from(length));
                 lane = before;
             }
             work += 6;
@@ -124,10 +142,13 @@ impl Side {
     }
 
     #[inline]
-    fn offer(&mut self, vertex: u32, distance: i64) {
-        if distance < self.vertices[vertex as usize].0 {
-            (self.vertices[vertex as usize].0, self.is_reached[vertex as usize]) = (distance, true);
-            self.heap.push(Reverse((distance, vertex)));
+    fn offer(&mut self, vertex: u32, borne: u32, distance: i64) {
+        let own = &mut self.distances[self.margin * vertex as usize..][..self.margin];
+        if own.get(borne as usize).is_some_and(|&known| distance < known)
+            && distance <= self.vertices[vertex as usize].0
+        {
+            own[borne as usize..].iter_mut().for_each(|known| *known = distance.min(*known));
+            self.heap.push(Reverse((distance, borne, vertex)));
         }
     }
 }

@@ -2,8 +2,10 @@
 
 mod connection;
 mod corridor;
+mod late;
 mod routes;
 mod streets;
+mod weights;
 
 pub use routes::Hits;
 pub use streets::Streets;
@@ -19,13 +21,13 @@ pub fn separate(
     (network, streets): (&Network, &Streets),
     values: &[f64],
     hits: &mut Hits,
-    tolerance: f64,
+    (tolerance, may_weigh): (f64, bool),
     seed: u64,
     stop: &Stop,
 ) -> (Vec<Cut>, u64) {
     let ((apart, flows), (late, searches)) = rayon::join(
         || connection::separate((network, streets), values, tolerance, seed, stop),
-        || routes::separate((network, streets), values, hits, seed, stop),
+        || routes::separate((network, streets), values, hits, may_weigh, seed, stop),
     );
     let mut rows = select(network, values, apart);
     rows.extend(select(network, values, late));
@@ -41,7 +43,7 @@ fn round_the_roots(network: &Network, values: &[f64]) -> Option<Cut> {
         (1.0 - VIOLATION - links.iter().map(|&link| values[link as usize]).sum::<f64>(), |site| {
             values[network.absence(site) as usize]
         });
-    Some(Cut { site: network.sites().take_while(|_| lack > 0.0).find(|&site| absence(site) < lack)?, links })
+    Some(Cut::plain(network.sites().take_while(|_| lack > 0.0).find(|&site| absence(site) < lack)?, links))
 }
 
 /// Neighbouring sites give nearly the same long cut, and each costs its length in every step. The deepest come first.

@@ -1,12 +1,14 @@
 //! Route cuts: chooses the sites that the LP seems to serve too late, and tries a few cuts for each.
 
 use super::corridor::{Corridor, Lane};
+use super::late;
 use super::streets::{Streets, View};
+use super::weights::weigh;
 use crate::crew::Stop;
-use crate::network::{FAR, Frontier, LinkId, NONE, Network, Vertex};
+use crate::network::{LinkId, Network, Vertex};
 use crate::row::Cut;
 use crate::tuning::{
-    LATE_SITES, MOST_HITS, NESTED_ROUTE_CUTS, ROUTE_VIOLATION, ROUTE_WORK, SUPPORT, THRESHOLDS,
+    DRAWS, LATE_SITES, MOST_HITS, NESTED_ROUTE_CUTS, ROUTE_VIOLATION, ROUTE_WORK, SUPPORT, THRESHOLDS,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -29,10 +31,11 @@ pub fn separate(
     (network, streets): (&Network, &Streets),
     values: &[f64],
     hits: &mut Hits,
+    may_weigh: bool,
     seed: u64,
     stop: &Stop,
 ) -> (Vec<Cut>, u64) {
-    let mut queues = candidates(network, values, hits, seed);
+    let mut queues = candidates(network, values, hits, may_weigh, seed);
     let budget = ROUTE_WORK * network.links.len() as u64;
     let (mut rows, mut all_work) = (Vec::new(), 0);
     hits.debts.resize(queues.len(), 0);
@@ -47,7 +50,13 @@ pub fn separate(
             wave.extend(std::iter::from_fn(|| Some((root, queues[root].pop()?))).take(count));
         }
         let find = |(index, &(_, site)): (usize, &(usize, Vertex))| {
-            find_cuts((network, streets), values, site, search::mix(seed ^ all_work) ^ index as u64)
+            find_cuts(
+                (network, streets),
+                values,
+                site,
+                may_weigh,
+                search::mix(seed ^ all_work) ^ index as u64,
+            )
         };
         let found: Vec<_> = wave.par_iter().with_max_len(1).enumerate().map(find).collect();
         for ((root, site), (cuts, work)) in wave.into_iter().zip(found) {
@@ -65,13 +74,22 @@ pub fn separate(
 }
 
 /// For each exchange, some of the sites that are nearest to it, with the most urgent last.
-fn candidates(network: &Network, values: &[f64], hits: &Hits, seed: u64) -> Vec<Vec<Vertex>> {
+fn candidates(
+    network: &Network,
+    values: &[f64],
+    hits: &Hits,
+    may_weigh: bool,
+    seed: u64,
+) -> Vec<Vec<Vertex>> {
     let known = |site| f64::from(hits.sites.get(&site).copied().unwrap_or(0));
-    let late = |&threshold: &f64| {
-        let late = late_sites(network, values, threshold).into_iter();
-        Vec::from_iter(late.map(|(site, lateness)| (site, (1.0 + known(site)) * lateness as f64)))
+    let late = |index: usize| {
+        let late = match may_weigh && index >= THRESHOLDS.len() - DRAWS {
+            true => late::in_random_forest(network, values, search::mix(seed ^ index as u64)),
+            false => late::along_shortest_routes(network, values, THRESHOLDS[index]),
+        };
+        Vec::from_iter(late.into_iter().map(|(site, lateness)| (site, (1.0 + known(site)) * lateness as f64)))
     };
-    let mut lists: Vec<_> = THRESHOLDS.par_iter().map(late).collect();
+    let mut lists: Vec<_> = (0..THRESHOLDS.len()).into_par_iter().map(late).collect();
     lists.push(hits.sites.keys().map(|&site| (site, known(site))).collect());
     let mut queues = vec![Vec::new(); network.roots as usize];
     for (mut list, salt) in lists.into_iter().zip(1..) {
@@ -88,44 +106,12 @@ fn candidates(network: &Network, values: &[f64], hits: &Hits, seed: u64) -> Vec<
     queues.into_iter().map(|queue| queue.into_iter().map(|(_, site)| site).collect()).collect()
 }
 
-/// Along the links that are used more than the threshold: the sites that are late, and later than all beyond them.
-fn late_sites(network: &Network, values: &[f64], threshold: f64) -> Vec<(Vertex, i64)> {
-    let mut routes = vec![(FAR, NONE); network.points.len()];
-    routes[..network.roots as usize].fill((0, NONE));
-    let (mut frontier, mut order) = (Frontier::of(0..network.roots), Vec::new());
-    while let Some((route, vertex)) = frontier.pop() {
-        if route > routes[vertex as usize].0 {
-            continue;
-        }
-        order.push((route, vertex));
-        for &id in network.ways_out(vertex).iter().filter(|&&id| values[id as usize] > threshold) {
-            let link = network.link(id);
-            let further = route + i64::from(link.length);
-            if further < routes[link.head as usize].0 {
-                routes[link.head as usize] = (further, vertex);
-                frontier.push(network, further, link.head);
-            }
-        }
-    }
-    let (mut beyond, mut sites) = (vec![0; routes.len()], Vec::new());
-    let is_final =
-        |&(route, vertex): &(i64, Vertex)| route == routes[vertex as usize].0 && !network.is_root(vertex);
-    for (_, vertex) in order.into_iter().rev().filter(is_final) {
-        let (route, parent) = routes[vertex as usize];
-        let lateness = route - network.point(vertex).limit;
-        if lateness > beyond[vertex as usize] {
-            sites.push((vertex, lateness));
-        }
-        beyond[parent as usize] = beyond[parent as usize].max(beyond[vertex as usize]).max(lateness);
-    }
-    sites
-}
-
 /// A cut if there is one, and then those behind it.
 fn find_cuts(
     (network, streets): (&Network, &Streets),
     values: &[f64],
     site: Vertex,
+    may_weigh: bool,
     seed: u64,
 ) -> (Vec<Cut>, u64) {
     let (mut view, random) = (View::new(network, streets), Pcg64Mcg::seed_from_u64(seed));
@@ -134,10 +120,10 @@ fn find_cuts(
         Search { network, view, values, site, raised: FxHashSet::default(), whole: None, random, work: 0 };
     let mut cuts = Vec::new();
     while cuts.len() < NESTED_ROUTE_CUTS
-        && let Some(links) = search.cut()
+        && let Some(cut) = search.cut(may_weigh && cuts.is_empty())
     {
-        search.raised.extend(&links);
-        cuts.push(Cut { site, links });
+        search.raised.extend(&cut.links);
+        cuts.push(cut);
     }
     (cuts, search.work)
 }
@@ -156,17 +142,17 @@ struct Search<'a> {
 
 impl Search<'_> {
     /// It is tried on the links in use first, which are few.
-    fn cut(&mut self) -> Option<Box<[LinkId]>> {
+    fn cut(&mut self, may_weigh: bool) -> Option<Cut> {
         let Self { network, ref view, values, site, ref raised, .. } = *self;
         let value = |link: LinkId| if raised.contains(&link) { 1.0 } else { values[link as usize] };
         let most = Some(1.0 - ROUTE_VIOLATION - values[network.absence(site) as usize])
             .filter(|&most| most > 0.0)?;
         let (noise, salt, may_turn): (u8, u64, bool) =
             (self.random.random_range(0..3), self.random.random(), self.random.random());
+        let luck = |link: LinkId| (search::mix(salt ^ u64::from(link)) >> 40) as f64 / f64::from(1 << 24);
         // The most used come first, and of the idle ones the cheapest. To turn a laid edge round costs nothing.
         let rank = |lane: &Lane| {
-            let link = network.link(lane.link);
-            let luck = (search::mix(salt ^ u64::from(lane.link)) >> 40) as f64 / f64::from(1 << 24);
+            let (link, luck) = (network.link(lane.link), luck(lane.link));
             let turns = may_turn && values.get(link.reverse as usize).is_some_and(|&back| back > 0.5);
             match value(lane.link) {
                 used if used > SUPPORT => (0, !((used * (1.0 + f64::from(noise) * luck)) as f32).to_bits()),
@@ -181,12 +167,18 @@ impl Search<'_> {
                 ),
             }
         };
-        let mut cut = |corridor: &mut Corridor| {
+        let cut = |corridor: &mut Corridor, (margin, given): &(u8, Vec<(LinkId, u8)>), work: &mut u64| {
             corridor.lanes.sort_by_cached_key(rank);
-            self.work += 20 * corridor.lanes.len() as u64;
-            corridor.cut(value, most, &mut self.work)
+            *work += 20 * corridor.lanes.len() as u64;
+            let least = |link| given.binary_search_by_key(&link, |own| own.0).map_or(0, |at| given[at].1);
+            corridor.cut((*margin, least), value, most, work)
         };
-        cut(&mut Corridor::new(network, view, site, |link| value(link) > SUPPORT))?;
-        cut(self.whole.get_or_insert_with(|| Corridor::new(network, view, site, |_| true)))
+        let (mut used, mut weights) =
+            (Corridor::new(network, view, site, |link| value(link) > SUPPORT), (1, Vec::new()));
+        if cut(&mut used, &weights, &mut self.work).is_none() {
+            weights = may_weigh.then(|| weigh(&used, value, luck, most, &mut self.work))??;
+        }
+        let whole = self.whole.get_or_insert_with(|| Corridor::new(network, view, site, |_| true));
+        Some(Cut::weighted(site, weights.0, cut(whole, &weights, &mut self.work)?))
     }
 }

@@ -1,0 +1,59 @@
+# Weighted cuts, sharpening and pseudocosts: towns with a longest route
+
+**Problem.** Lauf at 4 km stood 0.044 to 0.064% open after 30 s on 32 cores, where the target is 0.02%. [The first attempt](longest-route.md#what-is-left) had blamed places that should be closed apart.
+A census of 17 fresh requests on three towns had eleven over 0.02% after 30 s on one thread. On the worst the LP had settled, with no cut left to find, at thirds and halves all along the trunks.
+
+**Decision.** The bound was short first, and then the plan. Route cuts now have weights, which are the duals of a flow. The LP's values are sharpened before they are rounded, and the search learns pseudocosts.
+
+Figures are single runs on one thread of a crowded machine. *Lauf* has the buildings' outlines, the middle one for its exchange, and 4 km. Its optimum is 6,287,778.07. *Lauf 3.5* has points and 3.5 km, and *Andorra* five exchanges and 5 km.
+
+## The bound
+
+A picture of the settled LP showed chains of diamonds: a route has many short cuts to choose from, and needs several. With five of which it needs three, a plain cut says only "one of any three", and a third of each keeps them all.
+So for 70 sites of each map we asked HiGHS how much flow the LP's values carry along routes that are in time. On Lauf ten sites got 0.72 to 0.99, and on Lauf 3.5 twenty-four got 0.65 to 0.99. That took five minutes, and should have been the first thing to do.
+
+**A wrong guess** had been that weights gain nothing. The weighted cuts that lost earlier *lengthened* arcs, which prices length linearly, and so cannot count short cuts. The checker's rule for them is gone, and 80ce878d has it.
+It now searches for a route that is in time and lighter than the margin, by setting labels. That is shorter than the old rule, and exact.
+
+| Step | How |
+|---|---|
+| The sites to try | Those that are late in a random forest of the values. Shortest routes above a threshold had missed sites that are late by one route in two: seven of Andorra's 70 broke a *plain* cut, most of them by a half |
+| The weights | A small LP on the streets in use, which gains a row for each lightest route. It is tried only where no plain cut is found |
+| Whole numbers | The smallest margin up to 12 that keeps four fifths of the violation |
+| The streets that are not in use | They are opened one by one, as for a plain cut, each with the least weight that keeps the cut true |
+| The steps | The terms of one weight are a piece of a shared row, with one factor. Plain rows pay nothing |
+
+## The plan
+
+With the better LP, Lauf 3.5 still had a plan 0.15% above it, through nine turns of annealing. Its rounded forests were 0.8% dearer than the LP: where two streets are half used, rounding keeps both, and annealing cannot move a street's drops at once.
+[Sharpening](districts.md#what-each-change-gained) can. It had lost at a whole root while the LP was weak. It now runs there and at nodes, with new cuts in each of its runs.
+
+## What each change gained
+
+Each row has those above it.
+
+| Change | Before | After |
+|---|---|---|
+| Weighted cuts and random forests, which were not timed apart | Lauf: 0.104% after 60 s. Andorra: 0.107% after 30 | 0.032% after 16 s, of which the plan gained 0.057 by its better guide. 0.028% |
+| Late sites are pinned to routes that the LP uses, before any graft | Lauf's first rounded forests: 1.8 to 2.3% above the optimum. 0.1% after 8 s | 0.4 to 1.1%, and 6 s. Lauf 3.5's last plan hardly gained |
+| Sharpening | Lauf 3.5: a plan 0.14% above the LP after 25 s | 0.045% after 8 s |
+| A split counts the duals of the long cuts that its link is in | Lauf: 0.034% after 45 s | 0.009%. With the weak LP that had gained nothing |
+| The search begins once the root is slow. A node's steps shorten with its rounds, and it ends once it is at rest | | Lauf is proved in 60 s and 97 nodes. These were not timed apart |
+| Pseudocosts, which a machine's threads share | Lauf 97 nodes. Andorra and Lauf with ducts open after 70 s, at 351 and 188 | 81, and proved in 177 and 133, in 41 to 47 s |
+
+## What lost
+
+| Idea | Result |
+|---|---|
+| Four times the work for cuts | The same bound, 5 s later |
+| A dive that fixes the latest site's route, and solves again | Lauf 3.5: 0.35 to 0.75% above the LP, where sharpening alone has 0.04 |
+| Pushing stuck values the other way, as a feasibility pump does | One run, with no clear gain |
+| Sharpening from a fixed round | Prince Edward Island reached 0.1% in 58 s, for 40. A run costs a round there, and annealing does as well. So it waits until the bound is slow |
+| Pinning in districts, and random forests there | 300,000 premises, after the first pass: the same gap, and 1% less of it for 9% more time |
+| With a reach, flows for a random share of the sites | Rounds a third shorter, and a fifth more of them |
+| With a reach, three and nine times the duals' steps, or 20 nested cuts | Within a tenth of the time, either way |
+
+## What is left
+
+- Independent places still multiply. A tree's last five levels are the same few halves of the plain problem, again and again. Cuts on halves, as [rings](zero-half.md) have, would take them out.
+- With a reach the LP needs twenty rounds to come to the plain bound, since it starts from nothing.
