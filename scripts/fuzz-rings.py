@@ -7,37 +7,17 @@ It needs `highspy`. The model shares nothing with the solver's: each site draws 
 is protected, and an edge carries one unit, or two if it is a bridge of the map or a drop.
 """
 
-import importlib
-import json
 import math
 import random
-import subprocess
 import sys
-import tempfile
-import time
 from dataclasses import dataclass, field
-from pathlib import Path
+
+import fuzzing
 
 
 @dataclass
-class Map:
-    size: int
-    edges: list[tuple[int, int, int]] = field(default_factory=list)
-    roots: list[int] = field(default_factory=list)
-    # `None` for a site that must be served.
-    prizes: dict[int, int | None] = field(default_factory=dict)
-    groups: set[int] = field(default_factory=set)
+class Map(fuzzing.Map):
     protected: set[int] = field(default_factory=set)
-
-    def file(self) -> str:
-        sites = [f"T {site + 1}" if prize is None else f"TP {site + 1} {prize}" for site, prize in self.prizes.items()]
-        sections = [
-            ["Graph", f"Nodes {self.size}", f"Edges {len(self.edges)}", *(f"E {a + 1} {b + 1} {cost}" for a, b, cost in self.edges)],
-            ["Terminals", f"Terminals {len(sites)}", *sites, *(f"RootP {root + 1}" for root in self.roots)],
-            ["Groups", f"Groups {len(self.groups)}", *(f"G {site + 1}" for site in self.groups)],
-            ["Protection", *(f"P {site + 1}" for site in self.protected)],
-        ]
-        return "".join("SECTION " + "\n".join(lines) + "\nEND\n" for lines in sections) + "EOF\n"
 
     def reached(self, without: int | None) -> set[int]:
         lines = [{a, b} for edge, (a, b, _) in enumerate(self.edges) if edge != without and not {a, b} & self.groups]
@@ -52,15 +32,12 @@ def invent(seed: int, towns: int) -> Map:
     points = [(rng.random(), rng.random()) for _ in range(towns)]
     own = Map(towns, roots=list(range(rng.choice([0, 1, 1, 3]))))
     unit, free, optional, share = rng.choice([20, 1000, 10**6]), rng.choice([0, 0.15]), rng.choice([0, 0.4]), rng.choice([0.1, 0.4, 1])
-    pairs = set()
-    for town in range(1, towns):
-        near = sorted(range(towns), key=lambda other: math.dist(points[town], points[other]))[1:]
-        pairs |= {(min(town, other), max(town, other)) for other in [next(o for o in near if o < town), *near[: rng.randint(1, 4)]]}
-    for a, b in sorted(pairs) + rng.sample(sorted(pairs), 2):
+    pairs = fuzzing.neighbours(points, rng)
+    for a, b in pairs:
         own.edges.append((a, b, 0 if rng.random() < free else round(unit * math.dist(points[a], points[b]) * rng.uniform(1, 2))))
     sites = [town for town in range(len(own.roots), towns) if rng.random() < 0.6]
     for _ in range(rng.choice([0, towns // 4])):
-        own.edges += [(own.size, tap, rng.randint(0, unit // 10)) for tap in rng.choice(own.edges[: len(pairs)])[:2]]
+        own.edges += [(own.size, tap, rng.randint(0, unit // 10)) for tap in rng.choice(own.edges[: len(pairs) - 2])[:2]]
         own.groups.add(own.size)
         sites.append(own.size)
         own.size += 1
@@ -73,10 +50,7 @@ def invent(seed: int, towns: int) -> Map:
 
 
 def optimum(own: Map) -> int:
-    model = importlib.import_module("highspy").Highs()
-    model.silent()
-    for name, value in [("mip_rel_gap", 0.0), ("threads", 1)]:
-        model.setOptionValue(name, value)
+    model = fuzzing.exact_model()
     laid = [model.addBinary(obj=cost) for _, _, cost in own.edges]
     whole = own.reached(None)
     widths = [2 if {a, b} & own.groups or own.reached(edge) != whole else 1 for edge, (a, b, _) in enumerate(own.edges)]
@@ -98,26 +72,13 @@ def optimum(own: Map) -> int:
     return round(float(model.getObjectiveValue())) + forgone
 
 
+def case(seed: int, towns: int) -> fuzzing.Case:
+    own = invent(seed, towns)
+    return fuzzing.Case(seed, own.file(["Protection", *(f"P {site + 1}" for site in own.protected)]), lambda: optimum(own), 1 + seed % 2)
+
+
 def main(binary: str, first: int, count: int, towns: int = 40) -> int:
-    wrong, nodes, seconds = 0, 0, [0.0, 0.0]
-    with tempfile.TemporaryDirectory() as folder:
-        file, answer_file, proof = (str(Path(folder, name)) for name in ["map.stp", "answer.json", "proof"])
-        for seed in range(first, first + count):
-            own = invent(seed, towns)
-            Path(file).write_text(own.file())
-            flags = ["--json", "--no-save", "--threads", str(1 + seed % 2), "--time-limit", "60", "--certificate", proof]
-            solved = subprocess.run([binary, "solve", file, *flags], capture_output=True, text=True, check=False)
-            Path(answer_file).write_text(solved.stdout)
-            checked = subprocess.run([binary, "check", file, answer_file, "--certificate", proof], capture_output=True, text=True, check=False)
-            answer, started = json.loads(solved.stdout or "{}"), time.monotonic()
-            expected = optimum(own)
-            seconds = [seconds[0] + answer.get("seconds", 0), seconds[1] + time.monotonic() - started]
-            nodes += answer.get("nodes", 0)
-            if (answer.get("status"), answer.get("cost"), checked.returncode) != ("optimal", expected, 0):
-                wrong += 1
-                print(f"seed {seed}: {answer.get('status')} {answer.get('cost')}, not {expected}. {solved.stderr[-200:]} {checked.stderr}", flush=True)
-    print(f"{wrong} of {count} are wrong. Gridwise took {seconds[0]:.1f} s and {nodes} nodes, and HiGHS {seconds[1]:.1f} s.")
-    return int(wrong > 0)
+    return fuzzing.hold(binary, (case(seed, towns) for seed in range(first, first + count)))
 
 
 if __name__ == "__main__":

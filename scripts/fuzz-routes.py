@@ -7,41 +7,19 @@ It needs `highspy`. The model shares nothing with the solver's: each site draws 
 that flow's length is limited. Every other map is divided into districts.
 """
 
-import importlib
-import json
 import math
-import os
 import random
-import subprocess
 import sys
-import tempfile
-import time
 from dataclasses import dataclass, field
-from pathlib import Path
+
+import fuzzing
 
 
 @dataclass
-class Map:
-    size: int
-    roots: list[int]
-    # Its ends, its cost and its length.
-    edges: list[tuple[int, int, int, int]] = field(default_factory=list)
-    # `None` for a site that must be served.
-    prizes: dict[int, int | None] = field(default_factory=dict)
-    groups: set[int] = field(default_factory=set)
+class Map(fuzzing.Map):
     limits: dict[int, int] = field(default_factory=dict)
 
-    def file(self) -> str:
-        sites = [f"T {site + 1}" if prize is None else f"TP {site + 1} {prize}" for site, prize in self.prizes.items()]
-        sections = [
-            ["Graph", f"Nodes {self.size}", f"Edges {len(self.edges)}", *(f"E {a + 1} {b + 1} {cost}" for a, b, cost, _ in self.edges)],
-            ["Terminals", f"Terminals {len(sites)}", *sites, *(f"RootP {root + 1}" for root in self.roots)],
-            ["Groups", f"Groups {len(self.groups)}", *(f"G {site + 1}" for site in self.groups)],
-            ["Routes", "Limit 1", *(f"L {edge[3]}" for edge in self.edges), *(f"A {site + 1} {most}" for site, most in self.limits.items())],
-        ]
-        return "".join("SECTION " + "\n".join(lines) + "\nEND\n" for lines in sections) + "EOF\n"
-
-    def arcs(self) -> list[tuple[int, int, int, int]]:
+    def arcs(self) -> list[tuple[int, ...]]:
         both = self.edges + [(b, a, cost, length) for a, b, cost, length in self.edges]
         return [arc for arc in both if arc[0] not in self.groups and arc[1] not in self.roots]
 
@@ -57,11 +35,7 @@ def invent(seed: int, corners: int) -> Map:
     points = [(rng.random(), rng.random()) for _ in range(corners)]
     own = Map(corners, roots=list(range(rng.choice([1, 2, 3, 5]))))
     unit, free, optional = rng.choice([0.05, 1, 1000]), rng.choice([0, 0.15]), rng.choice([0, 0.4])
-    pairs = set()
-    for corner in range(1, corners):
-        near = sorted(range(corners), key=lambda other: math.dist(points[corner], points[other]))[1:]
-        pairs |= {(min(corner, other), max(corner, other)) for other in [next(o for o in near if o < corner), *near[: rng.randint(1, 4)]]}
-    for a, b in sorted(pairs) + rng.sample(sorted(pairs), 2):
+    for a, b in fuzzing.neighbours(points, rng):
         feet = list(range(own.size, own.size + rng.choice([0, 0, 1, 2])))
         own.size += len(feet)
         rate, length = 0 if rng.random() < free else unit * rng.uniform(1, 3), 1000 * math.dist(points[a], points[b]) / (len(feet) + 1)
@@ -81,10 +55,7 @@ def invent(seed: int, corners: int) -> Map:
 
 
 def optimum(own: Map) -> int:
-    model = importlib.import_module("highspy").Highs()
-    model.silent()
-    for name, value in [("mip_rel_gap", 0.0), ("threads", 1)]:
-        model.setOptionValue(name, value)
+    model = fuzzing.exact_model()
     arcs = own.arcs()
     laid = [model.addBinary(obj=cost) for _, _, cost, _ in arcs]
     entered = {vertex: [laid[at] for at, arc in enumerate(arcs) if arc[1] == vertex] for vertex in range(own.size)}
@@ -104,27 +75,14 @@ def optimum(own: Map) -> int:
     return round(float(model.getObjectiveValue())) + sum(prize or 0 for prize in own.prizes.values())
 
 
+def case(seed: int, corners: int) -> fuzzing.Case:
+    own = invent(seed, corners)
+    rule = ["Routes", "Limit 1", *(f"L {edge[3]}" for edge in own.edges), *(f"A {site + 1} {most}" for site, most in own.limits.items())]
+    return fuzzing.Case(seed, own.file(rule), lambda: optimum(own), 1 + seed // 2 % 2, {"GRIDWISE_TEST_DISTRICTS": str(corners)} if seed % 2 else {})
+
+
 def main(binary: str, first: int, count: int, corners: int = 40) -> int:
-    wrong, nodes, seconds = 0, 0, [0.0, 0.0]
-    with tempfile.TemporaryDirectory() as folder:
-        file, answer_file, proof = (str(Path(folder, name)) for name in ["map.stp", "answer.json", "proof"])
-        for seed in range(first, first + count):
-            own = invent(seed, corners)
-            Path(file).write_text(own.file())
-            flags = ["--json", "--no-save", "--threads", str(1 + seed // 2 % 2), "--time-limit", "60", "--certificate", proof]
-            environment = os.environ | ({"GRIDWISE_TEST_DISTRICTS": str(corners)} if seed % 2 else {})
-            solved = subprocess.run([binary, "solve", file, *flags], capture_output=True, text=True, check=False, env=environment)
-            Path(answer_file).write_text(solved.stdout)
-            checked = subprocess.run([binary, "check", file, answer_file, "--certificate", proof], capture_output=True, text=True, check=False)
-            answer, started = json.loads(solved.stdout or "{}"), time.monotonic()
-            expected = optimum(own)
-            seconds = [seconds[0] + answer.get("seconds", 0), seconds[1] + time.monotonic() - started]
-            nodes += answer.get("nodes", 0)
-            if (answer.get("status"), answer.get("cost"), checked.returncode) != ("optimal", expected, 0) or "is a bug" in solved.stderr:
-                wrong += 1
-                print(f"seed {seed}: {answer.get('status')} {answer.get('cost')}, not {expected}. {solved.stderr[-200:]} {checked.stderr}", flush=True)
-    print(f"{wrong} of {count} are wrong. Gridwise took {seconds[0]:.1f} s and {nodes} nodes, and HiGHS {seconds[1]:.1f} s.")
-    return int(wrong > 0)
+    return fuzzing.hold(binary, (case(seed, corners) for seed in range(first, first + count)))
 
 
 if __name__ == "__main__":
