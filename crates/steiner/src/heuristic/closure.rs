@@ -50,17 +50,18 @@ impl Closure {
         Some(is_taken)
     }
 
-    /// Outwards, until the losses that it has reached would use up the source's gain. False if it reaches none.
+    /// Outwards, until the losses that it has reached would use up the gains. False if it reaches none.
     fn search(&self, source: u32, is_taken: &[bool], (ways, reached): (&mut [u32], &mut Vec<u32>)) -> bool {
-        let (mut losses, mut scanned) = (0, 0);
+        let (mut gains, mut losses, mut scanned) = (self.left[source as usize], 0, 0);
         reached.push(source);
-        while let Some(&tail) = reached.get(scanned).filter(|_| losses < self.left[source as usize]) {
+        while let Some(&tail) = reached.get(scanned).filter(|_| losses < gains) {
             let mut at = self.latest[tail as usize];
             while let Some(&Link { head, earlier, room }) = self.links.get(at as usize) {
                 if room > 0 && head != source && ways[head as usize] == NONE && !is_taken[head as usize] {
                     ways[head as usize] = at;
                     reached.push(head);
                     losses -= self.left[head as usize].min(0);
+                    gains += self.left[head as usize].max(0);
                 }
                 at = earlier;
             }
@@ -69,24 +70,18 @@ impl Closure {
         losses > 0
     }
 
-    /// Along the `ways` by which the choices were `reached` from the first.
+    /// Moves each loss towards the first choice, as far as the `ways` by which they were `reached` have room. The gains
+    /// on the way are spent too, and what is left of a loss stays near the first, where its neighbours soon find it.
     fn spend(&mut self, ways: &[u32], reached: &[u32]) {
-        let (source, mut path) = (reached[0] as usize, vec![]);
-        for sink in reached.iter().map(|&sink| sink as usize) {
-            if self.left[sink] >= 0 || self.left[source] == 0 {
-                continue;
-            }
-            let way = |choice: usize| (choice != source).then(|| ways[choice] as usize);
-            path.clear();
-            path.extend(std::iter::successors(way(sink), |&at| way(self.links[at ^ 1].head as usize)));
-            let most = self.left[source].min(-self.left[sink]);
-            let amount = path.iter().map(|&at| self.links[at].room).fold(most, i128::min);
-            for &at in &path {
+        for &choice in reached[1..].iter().rev() {
+            let at = ways[choice as usize] as usize;
+            let amount = (-self.left[choice as usize]).min(self.links[at].room);
+            if amount > 0 {
                 self.links[at].room -= amount;
                 self.links[at ^ 1].room += amount;
+                self.left[choice as usize] += amount;
+                self.left[self.links[at ^ 1].head as usize] -= amount;
             }
-            self.left[source] -= amount;
-            self.left[sink] += amount;
         }
     }
 }
