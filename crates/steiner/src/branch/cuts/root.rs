@@ -11,6 +11,7 @@ use crate::effort::Effort;
 use crate::graph::{Edge, Graph, Role, TOO_DEAR, Vertex};
 use crate::heuristic::Tree;
 use crate::lp::digraph::Digraph;
+use crate::part::Size;
 use std::cmp::Reverse;
 
 pub(super) fn choose(graph: &Graph, tree: &Tree, uses_leaves: bool, effort: &mut Effort) -> Vertex {
@@ -18,9 +19,9 @@ pub(super) fn choose(graph: &Graph, tree: &Tree, uses_leaves: bool, effort: &mut
         graph.terminals().iter().partition(|&&terminal| uses_leaves && graph.is_leaf(terminal));
     if inner.is_empty() {
         outermost(graph, &leaves, effort)
-    } else if leaves.len() > inner.len() {
-        // An ascent is slow among many leaves, and says little of the LP there. And the LP knows the toll of a
-        // hanging hub only as the root's: as a sink's, its steps would never climb that high.
+    } else if leaves.len() > inner.len() || Size::of(graph).is_swept() {
+        // An ascent is slow among many leaves or on a mesh, and says little of the LP there. And the LP knows
+        // the toll of a hanging hub only as the root's: as a sink's, its steps would never climb that high.
         let hanging = inner.iter().copied().find(|&terminal| graph.role(terminal) == Role::HangingHub);
         hanging.or_else(|| in_the_core(graph, tree)).unwrap_or_else(|| outermost(graph, &inner, effort))
     } else {
