@@ -13,9 +13,10 @@ use super::falling::Member;
 use super::focus::Focus;
 use super::places::{PLACES, Places};
 use super::region::{Column, Lender, Region};
-use super::row::Row;
+use super::row::{Row, reduced_costs};
 use super::shard::{Board, Phases, Shard};
 use super::variables::Variables;
+use super::working_set::WorkingSet;
 use crate::effort::Effort;
 use crate::effort::lockstep;
 use crate::tuning::{
@@ -23,7 +24,7 @@ use crate::tuning::{
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHTS, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, LP_SUPPLE_SHARE,
     LP_SUPPLENESS, MOST_DUAL_SHARE, PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE,
-    SHARD_SIZES, SHARDS_PER_THREAD,
+    SHARD_SIZES, SHARDS_PER_THREAD, WORKING_SET_CREEP, WORKING_SET_MARGINS,
 };
 use std::sync::OnceLock;
 
@@ -108,10 +109,29 @@ impl Steps {
         Self { places: Default::default(), ..self }
     }
 
-    fn frozen_columns(&self, digraph: &Digraph) -> Vec<Column> {
-        let mut columns = bytemuck::zeroed_vec(digraph.alive.len());
-        columns.iter_mut().zip(&*self.frozen).for_each(|(column, &frozen)| *column = frozen);
+    fn frozen_columns(&self, digraph: &Digraph, set: Option<&WorkingSet>) -> Vec<Column> {
+        let mut columns: Vec<Column> = bytemuck::zeroed_vec(digraph.alive.len());
+        for (arc, &frozen) in (0..).zip(&*self.frozen) {
+            let proxy = set.filter(|_| frozen.load > 0.0).map_or(Some(arc), |set| set.proxy(arc));
+            proxy.into_iter().for_each(|proxy| columns[proxy as usize] += frozen);
+        }
         columns
+    }
+
+    /// `None` while the duals still move far in one run.
+    fn working_set(
+        &self,
+        graph @ (digraph, chains): (&Digraph, &Chains),
+        rows: &[Row],
+        values: &[f64],
+        thin: f64,
+    ) -> Option<WorkingSet> {
+        (chains.are_long() && thin < WORKING_SET_CREEP).then(|| {
+            let mut reduced = reduced_costs(&digraph.costs, rows);
+            reduced.iter_mut().zip(self.frozen_duals()).for_each(|(reduced, paid)| *reduced -= paid);
+            let margin = WORKING_SET_MARGINS[usize::from(!self.frozen.is_empty())] * self.typical_dual;
+            WorkingSet::new(graph, rows, (values, &reduced), [margin, thin])
+        })
     }
 
     pub(super) fn frozen_duals(&self) -> impl Iterator<Item = f64> {
@@ -273,12 +293,16 @@ impl Steps {
         effort: &mut Effort,
     ) -> Option<Built> {
         let (Digraph { costs, sizes, alive, .. }, lender) = (digraph, Lender::new(values.len()));
+        let set = chains.and_then(|chains| self.working_set((digraph, chains), rows, values, thin));
         let sum_up = |some: &[u32]| {
-            let (region, arcs) =
-                lender.lend(|numbers| Region::new(some.iter().map(|&row| &rows[row as usize]), numbers));
+            let rows = some.iter().map(|&row| &rows[row as usize]);
+            let (region, arcs) = lender.lend(|numbers| match &set {
+                Some(set) => Region::within(set, rows, numbers),
+                None => Region::new(rows, numbers),
+            });
             (self.columns(digraph, &region, &arcs), region, arcs)
         };
-        let (mut columns, mut owners) = (self.frozen_columns(digraph), vec![0; values.len()]);
+        let (mut columns, mut owners) = (self.frozen_columns(digraph, set.as_ref()), vec![0; values.len()]);
         let mut regions = Vec::new();
         for (index, (own, region, arcs)) in
             (0..).zip(for_each(lots, lots, effort, |_, lot| sum_up(&lot.rows))?)

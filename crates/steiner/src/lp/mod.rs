@@ -44,6 +44,7 @@ mod variables;
 mod visits;
 mod windows;
 mod witness;
+mod working_set;
 mod zero_half;
 
 pub(crate) use ascent::first_cuts;

@@ -5,6 +5,7 @@
 
 use super::digraph::Arc;
 use super::row::{Kind, Row};
+use super::working_set::WorkingSet;
 use crate::share::lock;
 use std::sync::Mutex;
 
@@ -90,6 +91,37 @@ impl Region {
         let rows = rows.map(head).collect();
         entries.iter_mut().for_each(|entry| *entry = numbers.of(*entry));
         Self { rows, entries }
+    }
+
+    /// The same, with each arc replaced by its proxy. Those that then cancel are left out.
+    pub fn within<'a>(set: &WorkingSet, rows: impl Iterator<Item = &'a Row>, numbers: &mut Numbers) -> Self {
+        let (mut entries, mut own, mut counts) = (Vec::new(), Vec::new(), Vec::<i32>::new());
+        let head = |row: &Row| {
+            own.clear();
+            for (arcs, sign) in [(row.plus(), 1), (row.minus(), -1)] {
+                for arc in arcs.iter().filter_map(|&arc| set.proxy(arc)) {
+                    let number = numbers.of(arc);
+                    counts.resize(numbers.arcs.len(), 0);
+                    counts[number as usize] += sign;
+                    own.push(number);
+                }
+            }
+            let (mut span, mut is_cut) = ([entries.len() as u32; 3], matches!(row.kind, Kind::Cut(_)));
+            for (end, sign) in [(1, 1), (2, -1)] {
+                for &number in &own {
+                    let count = &mut counts[number as usize];
+                    if *count * sign > 0 {
+                        // Differences take a cut for a set.
+                        is_cut &= *count == 1;
+                        *count -= sign;
+                        entries.push(number);
+                    }
+                }
+                span[end] = entries.len() as u32;
+            }
+            Head { span, least: row.least(), is_cut, dual: row.dual }
+        };
+        Self { rows: rows.map(head).collect(), entries }
     }
 
     /// Its nonzeros.

@@ -106,6 +106,13 @@ pub(crate) const IDLE_ARC_WEIGHTS: [f64; 2] = [0.015, 0.05];
 pub(crate) const HEAVIEST_ROW_WEIGHT: f64 = 4.0;
 /// An arc that is not in use sits out a run if its reduced cost is this many times its cost.
 pub(crate) const HOPELESS_ARC_FACTOR: f64 = 2.0;
+/// Among long chains a run has a working set once the creep is below this.
+pub(crate) const WORKING_SET_CREEP: f64 = 0.002;
+/// Its margin, in typical duals. The second is for a place. At 0.3 the duals run into what is left out.
+pub(crate) const WORKING_SET_MARGINS: [f64; 2] = [1.5, 1.0];
+/// It is so many times as wide for a whole chain, and for the arcs of a row that is violated by this much.
+pub(crate) const WORKING_SET_WIDE: f32 = 3.0;
+pub(crate) const WORKING_SET_VIOLATION: f64 = 0.02;
 /// The dual side's share of the steps: at first, at least, at least after a branch, and at most.
 pub(crate) const FIRST_DUAL_SHARE: f64 = 2.0;
 pub(crate) const LEAST_DUAL_SHARE: f64 = 0.02;
