@@ -65,17 +65,31 @@ impl Division {
 
     /// Takes from each area's wishes whatever makes the plan cheaper. A move that leaves cable unfed is spliced first.
     pub fn adopt(&mut self, wishes: &[Vec<[Vertex; 2]>]) {
-        let Self { map, forest, .. } = &*self;
-        let gains = |wishes: &Vec<[Vertex; 2]>| {
-            let moves = moves::towards(forest, wishes.iter().copied()).into_iter();
-            let gains = moves.filter(|own| forest::cost_of(map, own) < 0);
-            gains.partition::<Vec<_>, _>(|own| splicing::unfed(map, forest, own).is_empty())
+        let sound = |wishes: &Vec<[Vertex; 2]>| {
+            Vec::from_iter(
+                self.gains(wishes).filter(|own| splicing::unfed(&self.map, &self.forest, own).is_empty()),
+            )
         };
-        let (sound, unsound): (Vec<_>, Vec<_>) = wishes.par_iter().with_max_len(1).map(gains).unzip();
+        let sound: Vec<_> = wishes.par_iter().with_max_len(1).map(sound).collect();
         sound.iter().for_each(|moves| self.make_all(moves));
-        let splice = |own: Vec<Change>| splicing::spliced(&self.map, &self.forest, &own);
-        let spliced: Vec<_> = unsound.into_par_iter().flatten().filter_map(splice).collect();
-        spliced.iter().for_each(|changes| _ = self.make(changes));
+        let rest: Vec<_> = wishes.par_iter().with_max_len(1).flat_map_iter(|it| self.gains(it)).collect();
+        let spliced: Vec<_> = rest.par_iter().map(|own| self.spliced(own)).collect();
+        for (own, spliced) in rest.iter().zip(spliced) {
+            // A move before it may have been in its way.
+            if spliced.is_some_and(|it| !self.make(&it)) {
+                self.spliced(own).iter().for_each(|it| _ = self.make(it));
+            }
+        }
+    }
+
+    fn gains(&self, wishes: &[[Vertex; 2]]) -> impl Iterator<Item = Vec<Change>> {
+        let moves = moves::towards(&self.forest, wishes.iter().copied());
+        moves.into_iter().filter(|own| forest::cost_of(&self.map, own) < 0)
+    }
+
+    /// If that still gains.
+    fn spliced(&self, changes: &[Change]) -> Option<Vec<Change>> {
+        splicing::spliced(&self.map, &self.forest, changes).filter(|it| forest::cost_of(&self.map, it) < 0)
     }
 
     /// Takes the moves of whole areas, whose borders may have moved since they were cut out.

@@ -10,7 +10,7 @@ pub fn towards(forest: &Forest, wishes: impl Iterator<Item = [Vertex; 2]>) -> Ve
     split(forest, &Vec::from_iter(changes.filter(|it| it.old != it.new)))
 }
 
-/// No move closes a cycle, or takes away a vertex that stays in use. One may start from a vertex that is idle.
+/// No move closes a cycle, or takes away a vertex that stays in use, unless all together do. One may start from a vertex that is idle.
 pub fn split(forest: &Forest, changes: &[Change]) -> Vec<Vec<Change>> {
     let places: FxHashMap<Vertex, u32> = changes.iter().map(|change| change.head).zip(0..).collect();
     let change_at = |vertex| places.get(&vertex).map(|&place| (place, changes[place as usize]));
@@ -23,7 +23,7 @@ pub fn split(forest: &Forest, changes: &[Change]) -> Vec<Vec<Change>> {
     let mut moves = vec![Vec::new(); changes.len()];
     (0..changes.len() as u32).for_each(|place| moves[leader(&mut leaders, place) as usize].push(place));
 
-    // All changes together leave no cycle, so one that a move closes holds a change of another.
+    // A cycle that a move closes holds a change of another, unless the forest has changed beyond the border.
     for first in 0..moves.len() {
         loop {
             let heads = moves[first].iter().map(|&place| changes[place as usize]);
@@ -40,7 +40,7 @@ pub fn split(forest: &Forest, changes: &[Change]) -> Vec<Vec<Change>> {
                 }
             }
             if moves[first].len() == before {
-                moves[first].clear();
+                break;
             }
         }
     }
@@ -49,7 +49,7 @@ pub fn split(forest: &Forest, changes: &[Change]) -> Vec<Vec<Change>> {
 }
 
 /// One that the forest has with these other parents.
-fn cycle(forest: &Forest, parents: &FxHashMap<Vertex, Vertex>) -> Option<Vec<Vertex>> {
+pub fn cycle(forest: &Forest, parents: &FxHashMap<Vertex, Vertex>) -> Option<Vec<Vertex>> {
     // Only a vertex that had children can close one.
     let mut done = FxHashSet::default();
     for &start in parents.keys().filter(|&&head| forest.is_laid(head)) {

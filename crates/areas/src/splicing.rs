@@ -1,7 +1,9 @@
-//! Makes a real move of one that leaves cable unfed. One false entry would otherwise spoil all that an area has gained.
+//! Makes a real move of one that leaves cable unfed, or closes a cycle.
+//! One false entry would otherwise spoil all that an area has gained.
 
 use crate::forest::{Change, Forest};
 use crate::map::{Map, NONE, Vertex};
+use crate::moves;
 use crate::subtours::distinct;
 use rustc_hash::{FxHashMap, FxHashSet};
 use search::Cost;
@@ -21,6 +23,10 @@ pub fn spliced(map: &Map, forest: &Forest, changes: &[Change]) -> Option<Vec<Cha
         if draft.is_unfed(top) {
             draft.join(top)?;
         }
+    }
+    // Two areas may each wish to be fed by the other.
+    while let Some(cycle) = moves::cycle(forest, &draft.parents) {
+        draft.join(cycle.into_iter().max_by_key(|&at| map.cost(at, draft.parent(at)))?)?;
     }
     let change = |head| Change { head, old: forest.parent(head), new: draft.parent(head) };
     Some(
@@ -110,4 +116,16 @@ impl<'a> Draft<'a> {
         }
         None
     }
+}
+
+#[test]
+fn a_move_that_feeds_a_tree_from_its_own_branch_is_joined_by_the_shortest_way() {
+    let file = "SECTION Graph\nNodes 6\nEdges 7\nE 1 2 9\nE 2 3 1\nE 3 4 1\nE 4 2 2\nE 3 5 2\nE 5 6 2\nE 4 6 7\nEND\n\
+        SECTION Terminals\nTerminals 3\nRootP 1\nRootP 6\nT 2\nT 3\nT 4\nEND\nEOF\n";
+    let map = Map::new(steiner::Instance::read(file.as_bytes()).unwrap().into());
+    let mut forest = Forest::new(&map, vec![0, 0, 1, 2, NONE, 5]).unwrap();
+    let circular = [Change { head: 1, old: 0, new: 3 }];
+    assert!(!forest.improve(&map, &circular));
+    assert!(forest.improve(&map, &spliced(&map, &forest, &circular).unwrap()));
+    assert_eq!((forest.parents(), forest.cost()), (&[0, 2, 4, 2, 5, 5][..], 6));
 }
