@@ -54,6 +54,10 @@ impl Bounding {
         own
     }
 
+    pub fn first(division: &Division, settings: Settings) -> Self {
+        Self::new(division, Partition::of(division), division.forest.parents().to_vec(), settings)
+    }
+
     /// Follows the incumbent's areas and prices, but for the `pinned` ones. Returns how many must begin again.
     pub fn redraw(&mut self, division: &Division, pinned: &[bool]) -> usize {
         self.partition = self.partition.redrawn(division, pinned);
@@ -103,11 +107,11 @@ impl Bounding {
     }
 
     /// Posts all first attempts, and further ones while threads are free. First attempts may have so many `reserved`,
-    /// and so may windows if it `is_rehearsing`.
+    /// and a rehearsal has so many `for_windows`.
     pub fn post(
         &mut self,
         (forest, pace): (&Forest, &Pace),
-        (threads, reserved, is_rehearsing): (Threads, usize, bool),
+        (threads, reserved, for_windows): (Threads, usize, usize),
         board: &Arc<Board>,
     ) {
         let all = self.open.keys().map(|&area| (area, self.shown(area)));
@@ -122,11 +126,7 @@ impl Bounding {
             .map(|(area, own)| pace.first(*area, own.sites, threads));
         let mut allowances = Vec::from_iter(first);
         let firsts = in_use(&untried) + allowances.iter().map(|it| it.threads).sum::<usize>();
-        let reserved = if is_rehearsing {
-            reserved.min(threads.all / 2).max(firsts.min(reserved))
-        } else {
-            firsts.min(reserved)
-        };
+        let reserved = firsts.min(reserved).max(for_windows);
         let free = threads.all.saturating_sub(in_use(&tried) + reserved);
         allowances.extend(pace.further(&tried, is_idle, free, threads));
 

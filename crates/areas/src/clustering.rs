@@ -2,9 +2,7 @@
 
 use crate::forest::{join, leader};
 use crate::map::Map;
-use crate::tuning::{
-    GAIN_OF_THREADS, LEAST_DENSITY, MOST_SITES, SITES_PER_GROWTH, SMALL_AREA, STUBBORN_GROWTH,
-};
+use crate::tuning::{GAIN_OF_THREADS, LEAST_DENSITY, MOST_SITES, SITES_PER_GROWTH, SMALL_AREA};
 use crate::watershed::{Area, Watershed};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -75,7 +73,7 @@ impl Room {
 
     /// For borders that will not settle. They are worse than an area that holds up a round.
     pub fn widen(&mut self, most_sites: usize) {
-        self.0.iter_mut().for_each(|[_, limit]| *limit = MOST_SITES[1].min(most_sites * STUBBORN_GROWTH));
+        self.0.iter_mut().for_each(|[_, limit]| *limit = MOST_SITES[1].min(most_sites));
     }
 
     /// The pairs of areas that should merge, of those between which moves would gain so much. The greatest gains go first.

@@ -3,8 +3,8 @@
 use crate::partition::Shown;
 use crate::rehearsal::Terms;
 use crate::tuning::{
-    AGE_PER_ATTEMPT, EASY_SITES, FIRST_THREADS, KEPT_SITES_PER_THREAD, LEAST_TIME, MOST_WINDOW_PATIENCE,
-    REHEARSAL_PER_SLICE, SCALING, SITES_PER_THREAD, TIME_PER_SITE,
+    AGE_PER_ATTEMPT, COST_PER_LEAST_GAP, EASY_SITES, FIRST_THREADS, KEPT_SITES_PER_THREAD, LEAST_TIME,
+    MOST_ROUNDS, MOST_WINDOW_PATIENCE, SCALING, SITES_PER_THREAD, TIME_PER_SITE,
 };
 use crate::watershed::Area;
 use search::Cost;
@@ -15,7 +15,6 @@ use std::time::Duration;
 pub struct Pace {
     /// How many rehearsals have ended.
     pub rehearsals: u32,
-    /// How long the first attempts at all areas should take.
     slice: Duration,
     /// Of an area with several exchanges.
     pub most_sites: usize,
@@ -65,12 +64,16 @@ impl Pace {
         Self { rehearsals: 0, slice: slice.max(LEAST_TIME), most_sites, haste }
     }
 
+    /// How long the first attempts at all areas should take.
+    pub fn slice(&self) -> Duration {
+        self.slice
+    }
+
     /// For the next rehearsal.
     pub fn terms(&self, tolerance: Cost) -> Terms {
-        let share = REHEARSAL_PER_SLICE[usize::from(self.rehearsals > 0)];
-        let time = LEAST_TIME.max(self.slice.mul_f64(share));
+        let rounds = MOST_ROUNDS[usize::from(self.rehearsals > 0)];
         let patience = MOST_WINDOW_PATIENCE.min(1 + 2 * self.rehearsals);
-        Terms { time, tolerance, patience, most_sites: self.most_sites }
+        Terms { rounds, tolerance, patience, most_sites: self.most_sites }
     }
 
     pub fn first(&self, area: Area, sites: usize, all: Threads) -> Allowance {
@@ -88,9 +91,11 @@ impl Pace {
         mut free: usize,
         all: Threads,
     ) -> Vec<Allowance> {
-        let weight = |own: &Shown| (own.gap() as f64 * own.work.as_secs_f64()).sqrt();
+        // A proof waits for the last cent as for any other.
+        let gap = |own: &Shown| own.gap().max(own.cost / COST_PER_LEAST_GAP) as f64;
+        let weight = |own: &Shown| (gap(own) * own.work.as_secs_f64()).sqrt();
         let per_weight = all.all as f64 / open.iter().map(|it| weight(it.1)).sum::<f64>();
-        let promise = |own: &Shown| own.gap() as f64 / own.age.as_secs_f64();
+        let promise = |own: &Shown| gap(own) / own.age.as_secs_f64();
         let mut idle = Vec::from_iter(open.iter().filter(|it| is_idle(it.0)));
         idle.sort_by(|a, b| promise(b.1).total_cmp(&promise(a.1)));
         let allowance = |&(area, own): &(Area, &Shown)| {

@@ -7,14 +7,14 @@ use crate::codec::damaged;
 use crate::division::Division;
 use crate::map::Map;
 use crate::pace::{Pace, Threads};
-use crate::partition::Partition;
 use crate::plan::{self, Proved};
 use crate::rehearsal::{self, Rehearsal};
 use crate::round::Round;
 use crate::showing::{Chore, Showing};
 use crate::tuning::{
     ADOPTED_VERTICES, AREAS_PER_STRAGGLER, COST_PER_FIRST_TEMPTATION, COST_PER_LOSS, JOINT_REHEARSALS,
-    LOSS_PER_TEMPTATION, NAP, OWN_GAPS_PER_LOSS, REHEARSALS_BEFORE_MERGES,
+    LOSS_PER_OWN_GAP, LOSS_PER_TEMPTATION, MOST_WINDOW_THREADS, NAP, OWN_GAPS_PER_LOSS,
+    REHEARSALS_BEFORE_MERGES,
 };
 use crate::{opening, regret};
 use rayon::ThreadPool;
@@ -30,6 +30,8 @@ pub struct Planner {
     bounding: Option<Bounding>,
     /// With its windows that are under way.
     rehearsal: Option<(Rehearsal, Option<Round<rehearsal::Note>>)>,
+    /// What the borders lost at the last review.
+    loss: Cost,
     /// Areas' plans that the incumbent has yet to take from.
     unadopted: Vec<Wishes>,
     pace: Pace,
@@ -47,6 +49,7 @@ pub struct Limits {
     /// The share of the sites above which one area makes dividing useless.
     pub most_share: f64,
     pub mark_every: Duration,
+    pub rehearsal_per_site: Duration,
     /// For tests: the sites of an area with several exchanges, and by how much the areas' time is divided.
     pub most_sites: Option<usize>,
     pub haste: u32,
@@ -83,7 +86,14 @@ impl Planner {
         let mut own =
             Self::new(division, showing, None, Pace::new(&sites, all, most_sites, limits.haste), limits);
         own.born = born;
-        pool.install(|| own.rehearse(own.division.forest.cost() / COST_PER_FIRST_TEMPTATION));
+        pool.install(|| {
+            // A rehearsal goes at the planner's pace, however many threads wait for it.
+            if own.pace.slice() < limits.rehearsal_per_site * sites.iter().sum::<usize>() as u32 {
+                own.bounding = Some(Bounding::first(&own.division, settings));
+            } else {
+                own.rehearse(own.division.forest.cost() / COST_PER_FIRST_TEMPTATION);
+            }
+        });
         Ok(Some(own))
     }
 
@@ -118,6 +128,7 @@ impl Planner {
             division,
             bounding,
             rehearsal: None,
+            loss: 0,
             unadopted: Vec::new(),
             pace,
             showing,
@@ -177,7 +188,15 @@ impl Planner {
         let Some(bounding) = &mut self.bounding else { return Ok(false) };
         // Hard areas are the critical path, but the first bound comes before them.
         let reserved = if self.is_bounded { threads.all.div_ceil(2) } else { threads.all };
-        let means = (threads, reserved, self.rehearsal.is_some());
+        // Where the borders lose far more than the areas, those will begin again anyway.
+        let for_windows = match self.rehearsal {
+            None => 0,
+            Some(_) if self.loss / LOSS_PER_OWN_GAP > bounding.partition.own_gaps() => {
+                threads.all.min(MOST_WINDOW_THREADS.max(threads.all / 2))
+            }
+            Some(_) => threads.all / 2,
+        };
+        let means = (threads, reserved, for_windows);
         pool.install(|| bounding.post((&self.division.forest, &self.pace), means, &board));
         context.interrupted();
         Ok(bounding.attempts().any(|attempt| attempt.is_in_hand()))
@@ -237,11 +256,14 @@ impl Planner {
         let least =
             (partition.own_gaps() / OWN_GAPS_PER_LOSS).min(self.division.forest.cost() / COST_PER_LOSS);
         let (_, loss) = regret::pins(partition, &regrets);
+        self.loss = loss;
         if loss > least || bounding.is_closed() {
             let all: Cost = regrets.iter().map(|it| it.loss).sum();
             tracing::debug!(loss, all, least, at = ?self.born.elapsed(), "reviewed");
             self.division.grant(regrets.into_iter().map(|it| it.changes).filter(|it| !it.is_empty()));
-            self.rehearse(least / LOSS_PER_TEMPTATION);
+            let [of_least, of_loss, of_cost] = LOSS_PER_TEMPTATION;
+            let rough = (loss / of_loss).min(self.division.forest.cost() / of_cost);
+            self.rehearse(rough.max(least / of_least));
         }
     }
 
@@ -290,10 +312,7 @@ impl Planner {
                 let (pinned, _) = regret::pins(partition, &regret::all(division, partition, wishes));
                 bounding.redraw(division, &pinned)
             }
-            None => {
-                let (partition, wishes) = (Partition::of(division), division.forest.parents().to_vec());
-                bounding.insert(Bounding::new(division, partition, wishes, settings(instance))).untried()
-            }
+            None => bounding.insert(Bounding::first(division, settings(instance))).untried(),
         });
         tracing::debug!(count, at = ?self.born.elapsed(), "cut out");
         let is_lopsided = |it: &Bounding| it.partition.largest_share() > self.limits.most_share;

@@ -6,7 +6,7 @@ use crate::map::Vertex;
 use crate::moves;
 use crate::partition::{Partition, Shown};
 use crate::subtours::{self, Move, Pool, distinct};
-use crate::tuning::{COST_PER_STAKE, LOSS_PER_FELLOW};
+use crate::tuning::{COST_PER_LAST_GAP, COST_PER_STAKE, LOSS_PER_FELLOW};
 use crate::watershed::{Area, Borders};
 use rayon::prelude::*;
 use search::Cost;
@@ -70,8 +70,11 @@ pub fn pins(partition: &Partition, regrets: &[Regret]) -> (Vec<bool>, Cost) {
     let work: f64 = open.map(|(_, own)| own.work.as_secs_f64()).sum();
     // The time that an area would take again could narrow the others' gaps by about so much a second.
     let rate = partition.own_gaps() as f64 / work.max(f64::MIN_POSITIVE);
+    let is_near = partition.own_gaps() < partition.bound() / COST_PER_LAST_GAP;
     let stake = |own: &Option<Shown>| match own {
         Some(own) if own.attempts == 0 => Cost::MAX,
+        // While its plan is far from settled, more losses are yet to show.
+        Some(own) if is_near && own.gap() < own.cost / COST_PER_STAKE => 1,
         Some(own) => stake(own.gap().max((rate * own.work.as_secs_f64()) as Cost), own.cost),
         None => 0,
     };

@@ -10,7 +10,7 @@ use crate::round::Outputs;
 use crate::subtours::distinct;
 use crate::task::{self, Hint, Order, Solved};
 use crate::tuning::{
-    JOINT, PRICED_ROUNDS, ROUNDS_PER_STRIP, Reach, SPOT, STRIP, STUBBORN_ROUNDS, TIME_PER_STALL, WINDOW_TIME,
+    COST_PER_LOSS, JOINT, PRICED_ROUNDS, ROUNDS_PER_STRIP, Reach, SPOT, STRIP, STUBBORN, WINDOW_TIME,
 };
 use crate::watershed::Area;
 use crate::window::Window;
@@ -18,7 +18,6 @@ use rayon::prelude::*;
 use search::Cost;
 use search::tasks::{Block, Task};
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
 pub struct Rehearsal {
@@ -29,7 +28,6 @@ pub struct Rehearsal {
     /// The last round had wide windows round all of that.
     was_wide: bool,
     terms: Terms,
-    began: Instant,
     /// What the moves of each round would have gained, had no prices stopped them. The bound loses about that.
     temptations: Vec<Cost>,
     /// Once merges have begun.
@@ -37,8 +35,8 @@ pub struct Rehearsal {
 }
 
 pub struct Terms {
-    /// It ends after this time, but not before slow borders have gone. Or else once its moves gain no more than `tolerance`.
-    pub time: Duration,
+    /// It ends after so many rounds, or once its moves gain no more than `tolerance`.
+    pub rounds: usize,
     pub tolerance: Cost,
     /// So many times the least time of a window.
     pub patience: u32,
@@ -67,15 +65,7 @@ impl Wish {
 
 impl Rehearsal {
     pub fn new(is_joint: bool, terms: Terms) -> Self {
-        Self {
-            is_joint,
-            unseen: Vec::new(),
-            was_wide: false,
-            terms,
-            began: Instant::now(),
-            temptations: Vec::new(),
-            room: None,
-        }
+        Self { is_joint, unseen: Vec::new(), was_wide: false, terms, temptations: Vec::new(), room: None }
     }
 
     fn is_quiet(&self) -> bool {
@@ -83,15 +73,7 @@ impl Rehearsal {
     }
 
     fn is_over(&self) -> bool {
-        let mut least =
-            self.temptations.rchunks_exact(STUBBORN_ROUNDS).map(|rounds| rounds.iter().min().copied());
-        let has_stalled =
-            least.next().flatten().zip(least.next().flatten()).is_some_and(|(now, before)| now > before / 2);
-        // With no tolerance the areas are all closed, and have nothing better to do.
-        let has_lasted = self.began.elapsed() * TIME_PER_STALL > self.terms.time;
-        has_stalled && has_lasted && self.terms.tolerance > 0
-            || self.was_wide && self.is_quiet()
-            || self.began.elapsed() >= self.terms.time && self.temptations.len() > STUBBORN_ROUNDS
+        self.was_wide && self.is_quiet() || self.temptations.len() >= self.terms.rounds
     }
 
     /// The next round's tasks. There are none once no window has anything left to find.
@@ -110,7 +92,9 @@ impl Rehearsal {
             |it: Conflict| Wish { area: None, seeds: it.vertices.clone(), reach: JOINT, conflict: Some(it) };
         wishes.extend(division.conflicts.drain(..).map(joint));
         let (division, settings) = (&*division, settings.with_assurance(Assurance::Plain));
-        let patience = self.terms.patience;
+        // While much is to be gained, any window soon finds enough, and a round waits for the slowest.
+        let is_rough = self.temptations.last().is_some_and(|&it| it > division.forest.cost() / COST_PER_LOSS);
+        let patience = if is_rough { 1 } else { self.terms.patience };
         let tasks = |Wish { area, seeds, reach, mut conflict }| {
             let windows = division.scene(area).around(&seeds, reach, conflict.is_none());
             windows.into_iter().map(move |(subproblem, window)| {
@@ -164,8 +148,8 @@ impl Rehearsal {
         if self.temptations.len() >= PRICED_ROUNDS {
             let room = || Room::new(&division.map, &division.watershed, self.terms.most_sites);
             let room = self.room.get_or_insert_with(room);
-            if self.temptations.len() == STUBBORN_ROUNDS {
-                room.widen(self.terms.most_sites);
+            if let Some((_, times)) = STUBBORN.iter().find(|it| it.0 == self.temptations.len()) {
+                room.widen(self.terms.most_sites * times);
             }
             let pairs = room.tempting_borders(division.temptations());
             division.merge(&pairs);

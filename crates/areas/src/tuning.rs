@@ -26,6 +26,8 @@ pub const MOST_SITES: [usize; 2] = [60_000, 250_000];
 pub const EASY_SITES: usize = 8000;
 pub const TIME_PER_SITE: [Duration; 2] = [Duration::from_micros(100), Duration::from_micros(300)];
 pub const SKETCH_TIME_PER_SITE: Duration = Duration::from_micros(10);
+/// The planner's own share of the first one, on eight threads.
+pub const REHEARSAL_TIME_PER_SITE: Duration = Duration::from_micros(3);
 pub const LEAST_TIME: Duration = Duration::from_secs(1);
 /// An area's first attempt may take so many times its limit to come within this share of its optimum.
 pub const OVERTIME: u32 = 6;
@@ -38,14 +40,21 @@ pub const SITES_PER_THREAD: usize = 3000;
 /// A further attempt lasts this part of all before it. With no paused solver at hand it gets so many times their time too.
 pub const AGE_PER_ATTEMPT: f64 = 0.4;
 pub const CATCHING_UP: f64 = 1.5;
+/// An area's claim on threads is as if its gap were at least this part of its cost.
+pub const COST_PER_LEAST_GAP: Cost = 50_000;
 /// Paused solvers take about 6 kB a site, and a small one counts as having so many.
 pub const KEPT_SITES_PER_THREAD: usize = 120_000;
 pub const LEAST_KEPT_SITES: usize = 5000;
 /// An area begins again for a loss at its borders that passes its own gap, or this part of its cost.
 pub const COST_PER_STAKE: Cost = 5000;
+/// Once the areas' own gaps are under this part of the cost, only a proof is left to gain, and any loss will do.
+pub const COST_PER_LAST_GAP: Cost = 50_000;
 /// Borders are rehearsed for a loss of this part of the areas' own gaps, or of the whole cost.
 pub const OWN_GAPS_PER_LOSS: Cost = 4;
 pub const COST_PER_LOSS: Cost = 20_000;
+/// Windows have half of the threads. For a loss of so many times the areas' own gaps they have all, up to so many.
+pub const LOSS_PER_OWN_GAP: Cost = 4;
+pub const MOST_WINDOW_THREADS: usize = 16;
 /// Areas with no loss of their own begin again too, while their stakes add up to this part of the loss.
 pub const LOSS_PER_FELLOW: Cost = 8;
 /// Borders are rehearsed while one area in so many has yet to end its first attempt.
@@ -55,16 +64,14 @@ pub const WINDOW_TIME: (Duration, Duration) = (Duration::from_millis(100), Durat
 /// Later rehearsals must miss no move, so their windows get up to so many times as long.
 pub const MOST_WINDOW_PATIENCE: u32 = 5;
 
-/// The first rehearsal, and any other, takes at most this share of the time of all first attempts.
-pub const REHEARSAL_PER_SLICE: [f64; 2] = [1.0, 1.5];
-/// It ends sooner, after a round of wide windows whose moves gain less than this part of the least loss that starts one.
-/// In the first, whose work the areas' plans partly undo, it is a part of the cost.
-pub const LOSS_PER_TEMPTATION: Cost = 3;
+/// Of the first rehearsal, whose prices the areas' plans partly undo, and of any other.
+pub const MOST_ROUNDS: [usize; 2] = [7, 48];
+/// It ends sooner, after a round of wide windows whose moves gain less than a part of the least loss that starts one.
+/// Or less than the second part of the loss that did, and the third of the cost. The first goes by the cost alone.
+pub const LOSS_PER_TEMPTATION: [Cost; 3] = [3, 16, 40_000];
 pub const COST_PER_FIRST_TEMPTATION: Cost = 20_000;
 /// One round in so many has wide windows everywhere.
 pub const ROUNDS_PER_STRIP: usize = 4;
-/// One whose gains do not fall goes on for this part of its time.
-pub const TIME_PER_STALL: u32 = 4;
 /// So many begin with windows of the true problem along all borders.
 pub const JOINT_REHEARSALS: u32 = 2;
 /// For a cancel, during the planner's own long steps.
@@ -85,9 +92,8 @@ pub const GAP_PER_URGENT_GAIN: Cost = 8;
 pub const MARK_EVERY: Duration = Duration::from_secs(15);
 /// A border that still has moves after so many rounds of windows is cheaper to give up than to price.
 pub const PRICED_ROUNDS: usize = 2;
-/// After so many it goes though its area gets so many times too large. Rehearsals that do not halve their gains in so many end.
-pub const STUBBORN_ROUNDS: usize = 6;
-pub const STUBBORN_GROWTH: usize = 4;
+/// After so many it goes though its area gets so many times too large.
+pub const STUBBORN: [(usize, usize); 2] = [(6, 2), (36, 4)];
 /// Of a window, from its seeds.
 #[derive(Clone, Copy)]
 pub struct Reach {

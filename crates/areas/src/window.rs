@@ -6,6 +6,7 @@ use crate::subproblem::{ROOT, Site, Subproblem};
 use crate::subtours::{Pool, distinct, holds};
 use crate::tuning::{IDLE_STREETS_PER_HOP, OVERLAP_HOPS, Reach, WINDOW_VERTICES};
 use crate::watershed::{Area, Borders};
+use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use search::Cost;
 use std::collections::VecDeque;
@@ -80,11 +81,13 @@ impl Scene<'_> {
         Reach { hops, hinterland }: Reach,
         may_part: bool,
     ) -> Vec<(Subproblem, Window)> {
-        let mut parts =
-            if may_part { self.parts(self.near(seeds, hops)) } else { vec![self.near(seeds, hops)] };
+        let parts = if may_part { self.parts(self.near(seeds, hops)) } else { vec![self.near(seeds, hops)] };
         let share = hinterland / parts.len().max(1);
-        parts.iter_mut().for_each(|free| self.add_hinterland(free, share));
-        parts.iter().map(|free| self.with_ways_in(free)).collect()
+        let window = |mut free| {
+            self.add_hinterland(&mut free, share);
+            self.with_ways_in(&free)
+        };
+        parts.into_par_iter().map(window).collect()
     }
 
     /// Small components share a part, and a large one is cut into parts that overlap.
