@@ -47,7 +47,23 @@ Over half of that was in the simulator's own tests, one test of probing, three m
 in CI and under `scripts/test --all`. So do most of the page's tests. The quicker tier has not been timed on two cores.
 
 The tests of `steiner`, `proof` and `search` are one program each, where they were 27. Two of the solver's stay apart, since they measure their process.
-The demo's profile has no link-time optimisation. CI's critical path turned out to be Python's tests, one after another: 19 of 25 minutes. They now run four files at a time.
+The profile `quick` has no link-time optimisation. CI's critical path turned out to be Python's tests, one after another: 19 of 25 minutes. They now run four files at a time.
+
+## The demo, in 0.6
+
+**Dropping the link-time optimisation had gained almost nothing from a fresh clone.** It helps after an edit, but the work of optimising only moves to the compiler's earlier passes, and the code had grown. On two cores of a busy Xeon the demo of 80ce878d took 20 minutes, where the README said 15.
+
+The demo runs for seconds, so little of it needs optimising. The profile `trial` optimises only `steiner`, `proof`, the hash and the allocator. An idle 32-core EPYC ran `scripts/demo` with no `target`, for 0.5 and this in turn:
+
+| | Processor seconds | With the build done, on two cores |
+|---|---|---|
+| 0.5, in `release` | 2,224, 2,218, 2,317 | 4.6 to 5.1 s |
+| `quick`, the build alone, once | 2,142 | |
+| **`trial`** | **753, 877, 819** | 6.9 to 7.9 s |
+
+With an instance of your own the demo still builds `quick`.
+
+Those runs also showed that in three of nine, with either release, Kotka was proved before the demo had killed its peer. The script had waited for a lower bound, and a fast machine is done in 0.4 s. It now kills as soon as the job is acknowledged.
 
 ## The outcome of 0.3
 
