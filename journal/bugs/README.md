@@ -8,7 +8,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
-| [A plan forgets rented duct that it taps at an exchange](a-plan-forgets-duct-tapped-at-an-exchange.md) | Open |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
@@ -47,6 +46,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An edge that was deleted by hand shifted the whole map](a-deleted-edge-shifted-the-map.md) | Fixed |
 | [AddressBase's historical addresses were served](a-demolished-house-was-served.md) | Fixed |
 | [Cable whose `source` is a design was taken as built](a-design-was-taken-as-built.md) | Fixed |
+| [A site paid for a drop to a spot that was within its reach](a-drop-hid-a-spot-within-reach.md) | Fixed |
 | [A drop was dug through a neighbour's house](a-drop-is-dug-through-a-neighbours-house.md) | Fixed |
 | [A drop missed a narrow gap between areas to avoid](a-drop-misses-a-narrow-gap.md) | Fixed |
 | [With a reach, `--transit` and no exchange, a plan could lie in a field and meet no road](a-drop-through-a-site-met-no-road.md) | Fixed |
@@ -66,6 +66,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A later phase paid no rent for leased duct](a-later-phase-paid-no-rent.md) | Fixed |
 | [A later spelling of yes beat the first row](a-later-yes-beat-the-first-row.md) | Fixed |
 | [A layer with `kind` and `metres` passed for a plan](a-layer-passed-for-a-plan.md) | Fixed |
+| [A plan that was given back beside its layer of duct lost joints, and short drops](a-layer-took-a-plans-joints-away.md) | Fixed |
 | [A layer's name was taken for a level](a-layers-name-was-taken-for-a-level.md) | Fixed |
 | [An id of 16 digits in a workbook lost its last](a-long-id-in-a-workbook-was-rounded.md) | Fixed |
 | [A longer row for 1.1 priced the code 1.10](a-longer-row-took-code-1-10.md) | Fixed |
@@ -80,6 +81,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [Beside a penalty, `--round auto` left a plan with prizes no digits](a-penalty-took-the-digits-of-a-plan.md) | Fixed |
 | [A place on a missing road named another, 600 m away](a-place-named-a-road-far-away.md) | Fixed |
 | [A formula's stored 0 was believed if the workbook said nothing of calculation](a-placeholder-with-no-word-of-calculation.md) | Fixed |
+| [A plan forgot rented duct that it tapped at an exchange](a-plan-forgets-duct-tapped-at-an-exchange.md) | Fixed |
 | [A plan left out built cable that it needed](a-plan-left-out-the-built-drop-that-it-needed.md) | Fixed |
 | [A plan with no cable forgot the duct that serves it](a-plan-with-no-cable-forgets-what-was-built.md) | Fixed |
 | [What a planner had noted of the works in a plan was ignored, or misread](a-plans-notes-of-progress-were-ignored.md) | Fixed |
@@ -162,6 +164,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The end of a road that an area had cut got no drop, half of the time](cut-end-of-a-road-gets-no-drop.md) | Fixed |
 | [An export with one flipped bit was restored as another problem](damaged-export-restores-another-problem.md) | Fixed |
 | [The date line split a map](date-line-splits-the-map.md) | Fixed |
+| [Dates that are plain numbers were misread](dates-as-numbers-were-not-asked-about.md) | Fixed |
 | [Some coordinate systems were hundreds of metres off, and one in seven was refused](datum-shift-left-out.md) | Fixed |
 | [A decimal mark was taken against the evidence, or with none](decimal-mark-beat-the-evidence.md) | Fixed |
 | [Roads across a river hid the one that a site could reach](dense-far-bank-hides-the-road.md) | Fixed |

@@ -1,7 +1,7 @@
 //! What is there already: layers of cable, and earlier plans.
 
 use super::customers::Customer;
-use super::inherited;
+use super::{inherited, joints};
 use crate::ImportError;
 use crate::earth;
 use crate::error::quote;
@@ -12,8 +12,8 @@ use crate::price::row::{DROP, EXISTING};
 use crate::price::tariffs::Tariffs;
 use crate::read::gis::unused_duct::{self, UNUSED_DUCT};
 use crate::read::gis::{
-    self, Dataset, Feature, Fields, Geometry, OWN_TRENCH, PREMISES_BEYOND, Purpose, Reader, Region, Source,
-    is_borrowed, is_dropped, is_of_plan, is_same_word, strip_plan,
+    self, Dataset, Feature, Fields, Geometry, OWN_TRENCH, PREMISES_BEYOND, Purpose, Reader, Region, Shape,
+    Source, is_borrowed, is_dropped, is_of_plan, is_same_word, strip_plan,
 };
 use crate::read::kinds::{Setting, Status};
 use crate::read::table::Hints;
@@ -36,6 +36,7 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
         sites
     };
     let (mut sites, mut cables) = (if has_only_sites { read_sites() } else { Vec::new() }, Vec::new());
+    let mut is_half_a_plan = !sites.is_empty();
     if sites.is_empty() {
         cables = reader.read_near(file, Purpose::Cables, region)?;
         tags::name_classes(
@@ -46,12 +47,13 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
         cables = tags::read_all(cables, file.file.name, reader.budget)?;
         if cables.is_empty() || cables.par_iter().any(|(_, cable)| is_of_plan(&cable.attributes.fields())) {
             sites = read_sites();
+            is_half_a_plan = cables.is_empty() || sites.iter().all(|own| own.shape() != Some(Shape::Point));
         }
     }
     let kept = sites.par_iter().map(|site| site.attributes.fields()).filter(|site| !is_dropped(site));
     let ducts = kept.filter_map(|mut site| unused_duct::take(&mut site)).collect::<Result<BTreeSet<_>, _>>();
     let in_head = || gis::facts(file.file.bytes, &[UNUSED_DUCT]).text(&[UNUSED_DUCT]);
-    let ducts = match cables.is_empty().then(in_head).flatten() {
+    let ducts = match is_half_a_plan.then(in_head).flatten() {
         Some(duct) => BTreeSet::from([duct.into_bytes()]),
         None => ducts.map_err(|fault| ImportError::in_file(file.file.name, fault))?,
     };
@@ -109,12 +111,16 @@ pub fn prefer_layers(files: &mut [Cables], statuses: &mut [Vec<Status>]) -> Resu
         let own = all().filter(|(_, fields)| !is_of_plan(fields) && is_drop(fields) == of_drops);
         Vec::from_par_iter(own.flat_map_iter(|(geometry, _)| geometry.parts.iter().map(Vec::as_slice)))
     });
-    let (layers, mut count) = (lines.map(|own| Cover::new(own.into_iter())), 0);
+    let (layers, mut count, mut copies) = (lines.map(|own| Cover::new(own.into_iter())), 0, Vec::new());
     for (cables, statuses) in files.iter_mut().zip(statuses) {
         for ((geometry, cable), status) in std::mem::take(cables).into_iter().zip(std::mem::take(statuses)) {
             let fields = cable.attributes.fields();
             match is_borrowed(&fields) && lies_on(&geometry, &layers[usize::from(is_drop(&fields))])? {
-                true => count += 1,
+                true => {
+                    count += 1;
+                    let is_built = !matches!(status, Status::Absent(_));
+                    copies.extend(geometry.parts.into_iter().filter(|_| is_built && !is_drop(&fields)));
+                }
                 false => {
                     cables.push((geometry, cable));
                     statuses.push(status);
@@ -122,6 +128,11 @@ pub fn prefer_layers(files: &mut [Cables], statuses: &mut [Vec<Status>]) -> Resu
             }
         }
     }
+    let is_duct = |cable: &Feature| {
+        Some(cable.attributes.fields()).is_some_and(|own| !is_of_plan(&own) && !is_drop(&own))
+    };
+    let ducts = files.par_iter_mut().flatten().filter(|(_, cable)| !copies.is_empty() && is_duct(cable));
+    joints::keep(&copies, &mut Vec::from_par_iter(ducts.flat_map_iter(|(geometry, _)| &mut geometry.parts)))?;
     Ok((count > 0).then(|| {
         format!("Cables of earlier plans that count as the layer of cable that they lie on: {count}.")
     }))

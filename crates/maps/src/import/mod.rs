@@ -3,6 +3,7 @@
 mod customers;
 mod existing;
 mod inherited;
+mod joints;
 mod kept;
 mod request;
 mod roads;

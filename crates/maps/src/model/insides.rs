@@ -58,7 +58,9 @@ fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Impor
     for site in map.may_hold_a_plan(budget)?.into_iter().filter(|site| !held.contains(site)) {
         budget.go_on()?;
         let (plane, known) = (Plane::at(map.at(site)), map.neighbours(site));
-        let known: HashSet<_> = known.iter().map(|&(vertex, _)| vertex).collect();
+        // A drop may lead to a vertex that is within reach too.
+        let fee = draft.units(&draft.edge([site; 2], 0).cost);
+        let known: HashSet<_> = known.iter().filter(|next| next.1 <= fee).map(|next| next.0).collect();
         // A site at an exchange's own point needs no cable.
         if known.iter().any(|vertex| draft.demands.get(vertex) == Some(&Demand::Root)) {
             continue;

@@ -214,6 +214,7 @@ impl Laying<'_> {
                     let mut totals = totals.lock().unwrap_or_else(PoisonError::into_inner);
                     totals.0.merge(own);
                     totals.1.equipment.extend(drawn.rows.extras.equipment);
+                    totals.1.tapped.extend(drawn.rows.extras.tapped);
                     drop(totals);
                     progress((done.fetch_add(1, Relaxed) + 1) as f64 / order.len() as f64);
                     Ok(drawn.cost)

@@ -2,7 +2,7 @@
 
 use super::atlas::{Atlas, Laid};
 use super::bill;
-use super::columns::{CABLE_COLUMNS, ROUTE_COLUMNS, SITE_COLUMNS, TOWN_COLUMNS, with_all};
+use super::columns::{CABLE_COLUMNS, ROUTE_COLUMNS, SITE_COLUMNS, TOWN_COLUMNS};
 use super::detail::Detail;
 use super::layers::Plan;
 use super::rows::Rows;
@@ -10,7 +10,6 @@ use super::{equipment, tree};
 use crate::ImportError;
 use crate::error::quote;
 use crate::hashing::HashSet;
-use crate::read::gis::unused_duct::{self, UNUSED_DUCT};
 use crate::read::gis::write::{Keyed, Layer, Row};
 use crate::read::gis::{Fields, Shape};
 use crate::read::site::Site;
@@ -129,19 +128,12 @@ impl Atlas {
     /// `forgone` are the vertices of the sites that are not served, or else why there is no tree.
     pub(super) fn draw(
         &self,
-        mut head: Fields,
+        head: Fields,
         laid: Vec<Laid>,
         forgone: Result<&HashSet<u32>, api::Status>,
     ) -> Plan {
         let status = |vertex| status(vertex, forgone.ok());
-        let duct = self.unused_duct(&laid, &status);
-        let Rows { cables, mut sites, extras, .. } = self.rows(laid, &status);
-        if let Some(cells) = duct.as_deref().map(unused_duct::cells) {
-            for site in sites.iter_mut().filter(|site| site.fields.flag("served") == Some(true)) {
-                site.fields = with_all(std::mem::take(&mut site.fields), &cells);
-            }
-        }
-        head.set(UNUSED_DUCT, duct);
+        let Rows { cables, sites, extras, .. } = self.rows(laid, &status);
         let layers = layers(self.is_of_roads(), cables, sites);
         let keys = Vec::from_iter(0..layers[0].rows.len().max(layers[1].rows.len()) as u32);
         let sums =

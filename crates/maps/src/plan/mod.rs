@@ -40,6 +40,7 @@ mod skeleton;
 mod spot;
 mod start;
 mod sums;
+mod tapped;
 mod tree;
 pub(crate) mod twins;
 pub(crate) mod typed;

@@ -34,6 +34,8 @@ pub struct Rows {
 pub struct Extras {
     pub equipment: Vec<Row>,
     pub notes: Vec<String>,
+    /// Built cable that it only [taps](super::tapped).
+    pub tapped: Vec<Row>,
 }
 
 /// The least place of each one's edges among those that are laid, and its row.
@@ -73,7 +75,10 @@ impl Atlas {
             bill::DOES_NOT_PAY if vertex.is_some_and(|own| self.too_far.contains_key(&own)) => bill::TOO_FAR,
             status => status,
         };
-        let ((mut firsts, cables), of_tree, extras) = self.in_parts(&laid, &self.stops(status));
+        let stops = self.stops(status);
+        let ((mut firsts, cables), mut of_tree, mut extras) = self.in_parts(&laid, &stops);
+        extras.tapped = self.keep_tapped(&laid, &stops, &mut of_tree);
+        drop(stops);
         firsts.iter_mut().for_each(|first| *first = laid[*first as usize].edge as u32);
         let connected: HashSet<u32> =
             laid.into_par_iter().filter(|_| !self.is_of_roads()).flat_map_iter(|laid| laid.ends).collect();
@@ -164,7 +169,11 @@ impl Atlas {
                 all
             },
         );
-        (cables, of_stops, Extras { equipment: equipment.into_iter().flatten().collect(), notes: Vec::new() })
+        (
+            cables,
+            of_stops,
+            Extras { equipment: equipment.into_iter().flatten().collect(), ..Extras::default() },
+        )
     }
 
     fn along(
@@ -214,7 +223,8 @@ impl Atlas {
                 )
             }));
         }
-        (runs, stops, Extras { equipment: equipment.rows.into_iter().map(|own| own.1).collect(), notes })
+        let equipment = equipment.rows.into_iter().map(|own| own.1).collect();
+        (runs, stops, Extras { equipment, notes, tapped: Vec::new() })
     }
 
     /// In the answer's order.

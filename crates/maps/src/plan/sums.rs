@@ -8,13 +8,15 @@ use super::items::amount;
 use super::layers::Plan;
 use super::outliers::{self, Outliers};
 use super::rows::Extras;
-use super::{equipment, private, seal};
+use super::{equipment, private, seal, tapped};
 use crate::earth;
 use crate::price::row::{CROSSES, DROP, LINK};
 use crate::read::gis::Fields;
+use crate::read::gis::unused_duct::UNUSED_DUCT;
 use crate::read::gis::write::{Keyed, Row};
 use crate::read::report::{Finding, report_layer};
 use rayon::prelude::*;
+use std::cmp::Ordering;
 
 /// Of some of a plan's rows. The order in which they are merged changes nothing.
 #[derive(Default)]
@@ -81,7 +83,7 @@ impl Atlas {
         &self,
         mut head: Fields,
         [cables, sites]: [T; 2],
-        (sums, Extras { mut equipment, mut notes }): (Sums, Extras),
+        (sums, Extras { mut equipment, mut notes, mut tapped }): (Sums, Extras),
         lack: Option<api::Status>,
     ) -> Plan<T> {
         let (reach, Detail { equipment: catalogue, outlook, .. }) =
@@ -89,6 +91,8 @@ impl Atlas {
         let mut bill = Bill::of(&[], &[], lack.map(|status| status.to_string()));
         bill.bid = self.bid();
         bill.merge(sums.bill);
+        tapped.sort_by(|one, other| one.polyline.partial_cmp(&other.polyline).unwrap_or(Ordering::Equal));
+        head.set(UNUSED_DUCT, tapped::text(tapped));
         head.set("terms", sums.terms.finish() + self.price.as_deref().unwrap_or_default());
         // So that they come in one order, however the plan was parted.
         equipment.par_sort_by_cached_key(|row| row.fields.text(&["exchange"]));

@@ -20,6 +20,8 @@ use crate::{Budget, ImportError};
 use rayon::prelude::*;
 
 const BYTES_PER_TAP: usize = 500;
+/// A drop may be so much shorter in a plan, whose positions are rounded.
+const ROUNDING_METRES: f64 = 0.03;
 /// The streets are cut for so many at a time.
 const SITES_PER_CUT: usize = 1 << 18;
 
@@ -80,13 +82,14 @@ pub fn find<'a>(
     for (site, (kind, detail)) in Vec::from_par_iter(findings) {
         report.add(kind, &format!("site {}", site.id), detail, site.at);
     }
-    // A built drop of a few centimetres has become one node, and still serves its site.
+    // A drop of a few centimetres becomes one node once it is built, so a site that near to built cable needs none.
     let is_built = |foot: &mut Tap| {
-        streets.way_of(foot.spot.piece).role == Role::ExistingDrop
+        let role = streets.way_of(foot.spot.piece).role;
+        (role == Role::ExistingDrop || role == Role::Existing && streets.spares_buildings)
             && foot.metres > 0.0
-            && foot.metres <= TOUCH_METRES
+            && foot.metres <= TOUCH_METRES + ROUNDING_METRES
     };
-    if streets.has(Role::ExistingDrop) {
+    if streets.has(Role::ExistingDrop) || streets.has(Role::Existing) {
         all.par_iter_mut()
             .for_each(|taps| taps.rim.extend(taps.feet.extract_if(.., is_built).map(|foot| foot.spot)));
     }

@@ -290,12 +290,17 @@ impl Links<'_> {
                 let feet = self.allowed(from.at, &streets.feet(from.at, NEAR_METRES, is_other)?)?;
                 Ok(feet
                     .iter()
-                    .filter(|foot| !is_joined(from, foot.spot))
+                    .filter(|foot| !is_joined(from, foot.spot) || self.touches(foot))
                     .map(|foot| [from, foot.spot])
                     .collect())
             })?);
         }
         Ok(found)
+    }
+
+    /// Lines that touch are linked even if existing cable joins them already, since that may be rented.
+    fn touches(&self, foot: &Foot) -> bool {
+        self.streets.spares_buildings && foot.metres <= TOUCH_METRES
     }
 
     /// The corners and the junctions of the lines of one role that are on the ground, each once.
@@ -363,13 +368,14 @@ impl Links<'_> {
                     || earth::is_within(cable.at, road.at, TOUCH_METRES))
         };
         gather(&Vec::from_iter(found.iter().copied().filter(arrives)), budget, |&[cable, road]| {
-            let is_other = |piece: &Piece| {
+            let is_cable = |piece: &Piece| {
                 let Way { role, level, .. } = streets.ways[piece.way];
-                role == Role::Existing
-                    && level.is_on_ground
-                    && cables[piece.ends[0]] != cables[streets.pieces[cable.piece].ends[0]]
+                role == Role::Existing && level.is_on_ground
             };
-            let feet = self.allowed(road.at, &streets.feet(road.at, NEAR_METRES, is_other)?)?;
+            let cable_of = |spot: Spot| cables[streets.pieces[spot.piece].ends[0]];
+            let mut feet = streets.feet(road.at, NEAR_METRES, is_cable)?;
+            feet.retain(|foot| cable_of(foot.spot) != cable_of(cable) || self.touches(foot));
+            let feet = self.allowed(road.at, &feet)?;
             Ok(feet.iter().map(|foot| [road, foot.spot]).collect())
         })
     }

@@ -30,7 +30,7 @@ pub struct Streets {
     /// False for the variants of an instance from 0.4 or before, which has one wall for each road and joins up no half-built
     /// drop. They must differ from it by their change alone.
     pub is_of_this_release: bool,
-    /// False likewise for 0.5, whose drops ran through other sites' buildings.
+    /// False likewise for 0.5, whose drops ran through other sites' buildings, and which linked fewer lines that touch.
     pub spares_buildings: bool,
     /// Straight new cable across a gap between two nodes.
     pub links: Vec<[usize; 2]>,

@@ -7,7 +7,7 @@ use gridwise_maps::plan::{Catalogue, Comparison, Country, Detail};
 use gridwise_maps::variant::Change;
 use gridwise_maps::{Atlas, Budget, Form, Rules, TooFar};
 use rand::{Rng, SeedableRng};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::io::Cursor;
 use std::sync::Arc;
 use steiner::format::start;
@@ -33,6 +33,26 @@ fn county(seed: u64, has_revenues: bool) -> Town {
     Town { roads, sites: layer((0..45).map(site)), ..Town::default() }
 }
 
+/// Two more exchanges stand in fields, each on a rented duct that serves a neighbour from there.
+fn with_tapped_ducts(town: Town) -> Town {
+    let (spots, mut sites) =
+        ([[300.0, 300.0], [700.0, 500.0]], serde_json::from_slice::<Value>(&town.sites).unwrap());
+    for (number, [x, y]) in spots.into_iter().enumerate() {
+        sites["features"].as_array_mut().unwrap().extend([
+            point([x, y], json!({"id": format!("m{number}"), "source": 1})),
+            point([x + 5.0, y], json!({"id": format!("n{number}"), "source": 0})),
+        ]);
+    }
+    Town {
+        sites: sites.to_string().into(),
+        existing: Some(layer(spots.map(|[x, y]| line(&[[x, y - 12.0], [x, y + 12.0]], json!({}))))),
+        tariffs: Some("class,price\nexisting,90\ndrop,90\n*,1"),
+        rules: Rules { reach: Some(10.0), ..Rules::default() },
+        ..town
+    }
+    .whole()
+}
+
 pub fn counties() -> Vec<Town> {
     let duct = Some(lines(&[&[[0.0, 0.0], [100.0, 7.0], [200.0, 0.0], [300.0, 7.0], [400.0, 0.0]]]));
     vec![
@@ -42,6 +62,7 @@ pub fn counties() -> Vec<Town> {
         Town { existing: duct, ..county(4, true) }.whole(),
         Town { max_route: Some(450.0), too_far: Some(TooFar::Serve), ..county(5, true) },
         Town { max_route: Some(350.0), too_far: Some(TooFar::Leave), ..county(6, false) },
+        with_tapped_ducts(county(7, false)),
     ]
 }
 
@@ -77,6 +98,15 @@ fn check(file: &[u8], answer: &Answer) -> Result<Option<usize>, String> {
     let cost = answer.cost.as_ref().unwrap().as_str();
     let answer = proof::Answer { edges, cost, lower_bound: None, says_optimal: false, rounded: None };
     answer.check(file).map_err(|why| why.to_string())
+}
+
+#[test]
+fn each_site_keeps_only_the_duct_that_serves_it() {
+    let plan = with_tapped_ducts(county(7, false)).plan();
+    let tapped = |id| &plan.those("site", id).last().unwrap()["tapped_2"];
+    assert!(tapped("n0").is_string() && tapped("n1").is_string() && tapped("s20").is_null());
+    assert_eq!(tapped("n0"), tapped("m0"));
+    assert_ne!(tapped("n0"), tapped("n1"));
 }
 
 #[test]

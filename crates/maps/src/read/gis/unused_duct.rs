@@ -1,4 +1,4 @@
-//! Rented duct that a plan only taps is none of its cables. The plan's head keeps it as GeoJSON. So does each site that it
+//! Built cable that a plan only taps is none of its cables. The plan's head keeps it as GeoJSON. So does each site that it
 //! serves, since a GIS copies no head. There it is in Base64, over as many columns as a Shapefile needs.
 
 use super::attributes::{Fields, OTHER_COLUMN};

@@ -1,6 +1,6 @@
 //! A plan that is given back as existing cable digs nothing, pays no fee again, and pays the same rent.
 
-use super::village::{cables, number, place, site, street, villages};
+use super::village::{WITH_FIELDS, cables, number, place, planned, site, street, villages};
 use crate::town::{Solved, Town, area, dataset, layer, line, point};
 use gridwise_maps::gis::Dataset;
 use gridwise_maps::{Budget, Import, Rules};
@@ -21,7 +21,11 @@ fn layer_of(plan: &Solved, kind: &str) -> Vec<u8> {
 
 #[test]
 fn a_plan_that_is_given_back_costs_only_its_rent() {
-    for (seed, town, plan) in villages(150).filter(|(_, _, plan)| !cables(plan).is_empty()) {
+    // These lost a joint between two ducts, or a drop of a few centimetres.
+    let known =
+        [334, 403, 542, 855, 950, 1054, 1626, 1842, 2399, 2674, 6678, 7464].map(|own| WITH_FIELDS + own);
+    let all = villages(150).chain(known.into_iter().chain([2591, 10633]).map(planned));
+    for (seed, town, plan) in all.filter(|(_, _, plan)| !cables(plan).is_empty()) {
         let mut sites: Value = serde_json::from_slice(&town.sites).unwrap();
         for (site, was) in
             sites["features"].as_array_mut().unwrap().iter_mut().zip(plan.those("kind", "site"))
@@ -295,10 +299,15 @@ fn assert_a_duct_at_an_exchange_is_kept(tariffs: &'static str) {
         rules: Rules { reach: Some(30.0), ..Rules::default() },
         ..street(tariffs, [exchange, site("a", [810.0, 110.0]), site("b", [100.0, 10.0])])
     };
-    let first = town.plan();
-    first.assert_costs(717.2);
-    Town { more_existing: Some(first.geojson.clone()), ..town.clone() }.plan().assert_costs(0.0);
-    assert_eq!(Town { existing: Some(first.geojson), ..town }.plan().cost, 0.0, "dug again");
+    for max_route in [None, Some(500.0)] {
+        let town = Town { max_route, ..town.clone() };
+        let first = town.plan();
+        first.assert_costs(717.2);
+        Town { more_existing: Some(first.geojson.clone()), ..town.clone() }.plan().assert_costs(0.0);
+        for existing in [layer_of(&first, "cables"), first.geojson, first.geopackage] {
+            assert_eq!(Town { existing: Some(existing), ..town.clone() }.plan().cost, 0.0, "dug again");
+        }
+    }
 }
 
 #[test]
@@ -308,9 +317,22 @@ fn free_duct_that_is_tapped_at_an_exchange_is_kept() {
 
 #[test]
 fn rented_duct_that_is_tapped_at_an_exchange_is_kept() {
-    known::fails("a-plan-forgets-duct-tapped-at-an-exchange", "dug again", || {
-        assert_a_duct_at_an_exchange_is_kept("class,price\nexisting,2\n*,10");
-    });
+    assert_a_duct_at_an_exchange_is_kept("class,price\nexisting,2\n*,10");
+}
+
+#[test]
+fn a_site_is_within_reach_of_the_spot_that_its_drop_leads_to() {
+    let exchange = point([800.0, 100.0], json!({"id": "y", "source": 1}));
+    for (tariffs, fee) in
+        [("class,price\nexisting,2\n*,10", 0.0), ("class,price\nconnection,5\nexisting,2\n*,10", 5.0)]
+    {
+        let town = Town {
+            existing: Some(layer([line(&[[800.0, 0.0], [800.0, 150.0]], json!({}))])),
+            rules: Rules { reach: Some(30.0), ..Rules::default() },
+            ..street(tariffs, [exchange.clone(), site("a", [810.0, 100.0])])
+        };
+        town.plan().assert_costs(fee);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Small random maps with all that makes ties: duct in the roads, flats, a reach, fees and an earlier plan.
 
 use crate::town::{Metres, Solved, Town, area, degrees, layer, line, lines, point};
-use gridwise_maps::{Budget, Rules};
+use gridwise_maps::Rules;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -13,6 +13,27 @@ const TARIFFS: [&str; 4] = [
     "class,status,price\nexisting,inactive,1.5\nexisting,,0\ndrop,,6\n*,,10",
     "class,kind,price\npremise,,55.5\nexisting,duct,2\nexisting,,0\ndrop,,20\n*,,10",
 ];
+
+/// The seeds from here on have duct off the roads too.
+pub const WITH_FIELDS: u64 = 1_000_000_000;
+
+/// Moves two sites, which may be exchanges, onto ducts of their own or beside them, and gives them neighbours.
+fn cross_the_fields(dice: &mut Pcg64Mcg, corners: &[Metres], sites: &mut Vec<Value>, ducts: &mut Vec<Value>) {
+    for number in 0..2 {
+        let (from, at) = (*corners.choose(dice).unwrap(), [(); 2].map(|()| dice.random_range(-90.0..370.0)));
+        let beyond = *[1.0, 1.3].choose(dice).unwrap();
+        let to = [0, 1].map(|axis| from[axis] + beyond * (at[axis] - from[axis]));
+        ducts.push(line(
+            &[from, to],
+            json!({"kind": "duct", "status": (["inactive", "active"].choose(dice))}),
+        ));
+        let mut near = |most: f64| at.map(|own| own + most * dice.random_range(-1.0..1.0));
+        let [beside, neighbour] = [near(8.0), near(30.0)];
+        sites[number] =
+            point(if dice.random_bool(0.7) { at } else { beside }, sites[number]["properties"].take());
+        sites.push(site(&format!("n{number}"), neighbour));
+    }
+}
 
 pub fn village(seed: u64) -> Town {
     let dice = &mut Pcg64Mcg::seed_from_u64(seed);
@@ -35,7 +56,7 @@ pub fn village(seed: u64) -> Town {
     }
     let (exchanges, optional) = (*[0, 1, 1, 2].choose(dice).unwrap(), *[0.0, 0.7, 1.0].choose(dice).unwrap());
     let (mut at, mut wall) = ([0.0; 2], 0.0);
-    let sites = Vec::from_iter((0..dice.random_range(4..9)).map(|number| {
+    let mut sites = Vec::from_iter((0..dice.random_range(4..9)).map(|number| {
         if number == 0 || dice.random_bool(0.8) {
             at = [(); 2].map(|()| f64::from(dice.random_range(-50..330)));
             at = if dice.random_bool(0.15) { corners[dice.random_range(0..9)] } else { at };
@@ -49,6 +70,9 @@ pub fn village(seed: u64) -> Town {
         });
         if wall > 0.0 { area(at, at.map(|at| at + wall), terms) } else { point(at, terms) }
     }));
+    if seed >= WITH_FIELDS {
+        cross_the_fields(dice, &corners, &mut sites, &mut ducts);
+    }
     let reach = *[None, None, Some(30.5), Some(70.5)].choose(dice).unwrap();
     let town = Town {
         roads: layer(roads),
@@ -63,15 +87,19 @@ pub fn village(seed: u64) -> Town {
     Town { more_existing: dice.random_bool(0.3).then(earlier), ..town }
 }
 
-/// So many, each with its seed and its best plan. `GRIDWISE_TEST_SEEDS=0..5000` asks for others.
+/// So many and a quarter more with fields, each with its seed and its best plan. `GRIDWISE_TEST_SEEDS=0..5000` asks for others.
 pub fn villages(count: u64) -> impl Iterator<Item = (u64, Town, Solved)> {
-    let asked = std::env::var("GRIDWISE_TEST_SEEDS").unwrap_or(format!("0..{count}"));
-    let (first, end) = asked.split_once("..").unwrap();
-    (first.parse().unwrap()..end.parse().unwrap()).map(|seed| {
-        let town = village(seed);
-        let plan = Solved::new(town.import(&Budget::unlimited()).unwrap().file);
-        (seed, town, plan)
-    })
+    let asked = std::env::var("GRIDWISE_TEST_SEEDS").ok().map(|asked| {
+        let (first, end) = asked.split_once("..").unwrap();
+        [first.parse().unwrap()..end.parse().unwrap(), 0..0]
+    });
+    asked.unwrap_or([0..count, WITH_FIELDS..WITH_FIELDS + count / 4]).into_iter().flatten().map(planned)
+}
+
+pub fn planned(seed: u64) -> (u64, Town, Solved) {
+    let town = village(seed);
+    let plan = town.plan();
+    (seed, town, plan)
 }
 
 /// A kilometre of street, with the exchange `x` at its west end.

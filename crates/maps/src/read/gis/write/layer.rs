@@ -16,6 +16,7 @@ pub struct Layer {
     pub rows: Vec<Row>,
 }
 
+#[derive(Clone)]
 pub struct Row {
     /// Empty if it has no place.
     pub polyline: Vec<Position>,
