@@ -20,6 +20,8 @@ const MONTHS: [&str; 12] = [
 const BESIDE_DATES: [&str; 10] = ["t", "z", "utc", "gmt", "am", "pm", "st", "nd", "rd", "th"];
 /// Databases write these years for no date.
 const UNSET_YEARS: [i32; 6] = [0, 1, 1899, 1900, 2999, 9999];
+/// As a spreadsheet counts them.
+const DAYS_TO_1970: f64 = 25_569.0;
 const LETTERS: std::ops::RangeInclusive<usize> = 4..=40;
 
 /// The day as of which a file is read.
@@ -58,6 +60,19 @@ impl Day {
 
     pub fn year(self) -> i32 {
         self.0.year()
+    }
+
+    /// Of a number that is known to be a date: a spreadsheet's days since 1900, or seconds or milliseconds since 1970.
+    pub fn when_counted(self, text: &str) -> Option<When> {
+        let count = text.parse::<f64>().ok()?;
+        let seconds = match (count.log10() as u32).saturating_add(1) {
+            5 => (count - DAYS_TO_1970) * 86_400.0,
+            9 | 10 => count,
+            12 | 13 => count / 1000.0,
+            _ => return None,
+        };
+        let date = OffsetDateTime::from_unix_timestamp(seconds as i64).ok()?.date();
+        Some(if date <= self.0 { When::Past } else { When::ToCome })
     }
 
     /// `None` if it is no date. A year or a month alone is one only if a date `is_expected`.

@@ -157,3 +157,38 @@ fn a_sheet_for_many_maps_is_asked_about_only_where_a_price_is_in_doubt() {
         "`autobahn`",
     );
 }
+
+/// Of 400 homes along 100 m. The last tenth have the `odd` value.
+fn register(heading: &str, usual: impl Fn(u64) -> Value, odd: impl Fn(u64) -> Value) -> Town {
+    let home =
+        |own| point([own as f64 / 4.0, 0.0], json!({heading: if own < 360 { usual(own) } else { odd(own) }}));
+    Town { sites: layer((0..400).map(home)), ..block() }
+}
+
+#[test]
+fn a_date_may_be_counted_in_days_seconds_or_milliseconds() {
+    for (past, to_come) in
+        [(40_000, 90_000), (1_185_832_520, 5_185_832_520), (1_185_832_520_001, 5_185_832_520_001)]
+    {
+        let town = register("RFS_DATE", |own| json!(past + own), |own| json!(to_come + own));
+        assert_refused(town.clone(), "`(past date)` (360), `(date to come)` (40)");
+        answered(town, &["serve rfs_date!=(date to come)"]).plan().assert_costs(89.75);
+        register("RFS_DATE", |own| json!(past + own), |own| json!(past - own)).plan().assert_costs(99.75);
+    }
+}
+
+#[test]
+fn years_that_only_some_have_are_asked_about_under_any_heading() {
+    let town = register("GABBJ", |_| json!(null), |own| json!(1620 + own));
+    assert_refused(town.clone(), "`(blank)` (360)");
+    answered(town, &["serve gabbj=(blank)"]).plan().assert_costs(89.75);
+}
+
+#[test]
+fn an_answer_about_a_column_of_many_values_must_fit_one() {
+    let town = register("zustand", |own| json!(format!("Notiz {own}")), |_| json!("weg"));
+    let sites = String::from_utf8(town.sites).unwrap().replace("\"zustand", "\"art\":\"Haus\",\"zustand");
+    let town = Town { sites: sites.into(), ..town };
+    assert_refused(answered(town.clone(), &["serve zustand!=wge"]), ASKED);
+    answered(town, &["serve zustand!=weg"]).plan().assert_costs(89.75);
+}

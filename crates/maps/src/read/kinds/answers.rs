@@ -1,12 +1,14 @@
 //! What the user has said of a layer's kinds, with `--built`, `--dig` or `--serve`.
 
-use super::census::Values;
+use super::census::{Census, Values, kind};
 use crate::ImportError;
 use crate::error::quote;
+use crate::read::dates::Day;
 use crate::read::gis::{Fields, Purpose, is_same_word};
 use crate::read::ledger::{Account, Ledger};
 use crate::read::schema::is_value;
 use crate::read::table::Hints;
+use rayon::prelude::*;
 
 /// In place of a value: each layer that nothing else answers is taken whole.
 pub const ALL: &str = "all";
@@ -67,9 +69,7 @@ impl<'a> Answer<'a> {
             list.push(value);
         }
         let is_met = |own: &&str| {
-            *own == FILLED
-                || values.has_more
-                || values.all().chain(has_blanks.then_some("")).any(|value| fits(own, value))
+            *own == FILLED || values.all().chain(has_blanks.then_some("")).any(|value| fits(own, value))
         };
         answer.kept.iter().chain(&answer.left).any(is_met).then_some(answer)
     }
@@ -84,6 +84,30 @@ impl<'a> Answer<'a> {
     pub fn keeps_rest(&self, value: &str) -> bool {
         let has_filled = |list: &[&str]| !value.is_empty() && list.contains(&FILLED);
         !has_filled(&self.left) && (self.kept.is_empty() || has_filled(&self.kept))
+    }
+}
+
+/// A census lists only a column's first values. This adds one for each answer that fits a later one.
+pub fn find_values<'f, T: Sync>(
+    given: &[String],
+    census: &mut Census,
+    features: &'f [T],
+    fields: &(impl Fn(&'f T) -> Option<Fields> + Sync),
+    today: Day,
+) {
+    for (heading, values) in census.columns.iter_mut().filter(|own| own.1.has_more) {
+        for text in given {
+            let (name, given) = text.split_once('=').unwrap_or((heading, text));
+            let (is_here, given) = (is_same_word(name.trim_end_matches('!'), heading), given.trim());
+            if is_here && ![ALL, FILLED, BLANK].contains(&given) && !values.all().any(|own| fits(given, own))
+            {
+                let found = features.par_iter().find_map_first(|own| {
+                    let text = fields(own)?.text(&[heading])?;
+                    Some(kind(heading, &text, today)).filter(|own| fits(given, own)).map(str::to_owned)
+                });
+                values.counts.extend(found.map(|own| (own, 1)));
+            }
+        }
     }
 }
 

@@ -47,8 +47,8 @@ pub struct Values {
 }
 
 /// A cell as it is counted and asked about. A blank is empty, and a date says only whether it has passed.
-pub fn kind(text: &str, today: Day) -> &str {
-    match today.when(text, false) {
+pub fn kind<'a>(heading: &str, text: &'a str, today: Day) -> &'a str {
+    match today.when(text, false).or_else(|| today.when_counted(text).filter(|_| heading.contains("date"))) {
         Some(When::Past) => PAST,
         Some(When::ToCome) => TO_COME,
         Some(When::Unset) => "",
@@ -105,7 +105,7 @@ impl Census {
             let known = self.columns.get_index_of(&*name);
             // Of ids and names, it is enough to know that they are many.
             let is_full = known.is_some_and(|place| self.columns[place].has_more);
-            let value = if is_full { text.trim() } else { kind(text.trim(), today) };
+            let value = if is_full { text.trim() } else { kind(&name, text.trim(), today) };
             if !value.is_empty() {
                 let place =
                     known.unwrap_or_else(|| self.columns.insert_full(name.into(), Values::default()).0);
@@ -189,8 +189,11 @@ impl Values {
         let is_id = is_unique && (is_called_id || is_long);
         // Such as `2034` or `Q3 2034`, under any heading.
         let years: Option<Vec<_>> = self.all().map(year_in).collect();
+        // As above, one that only some have may be that of an end.
+        let has_some_years = are_numbers && years.is_some() && self.filled < features;
         let has_year_to_come = years.is_some_and(|all| all.into_iter().any(|own| own > today.year()));
         let is_few = count <= FEW
+            || has_some_years
             || (has_year_to_come && !is_unique)
             || (count <= SOME && (2 * count <= self.filled || self.all().all(|own| digits(own) == 0)))
             || (!self.has_more && FEATURES_PER_KIND * count <= self.filled);

@@ -31,7 +31,7 @@ pub fn of<'f, T: Sync>(
         for (metres, fields) in some.iter().filter_map(|own| Some((metres(own)?, fields(own)?))) {
             for (own, sums) in open.iter().zip(&mut sums) {
                 let (text, counts) = (fields.text(&[&own.heading]).unwrap_or_default(), &values(own).counts);
-                let place = match kind(&text, today) {
+                let place = match kind(&own.heading, &text, today) {
                     "" => Some(counts.len()),
                     value => counts.get_index_of(value),
                 };

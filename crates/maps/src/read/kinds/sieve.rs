@@ -47,7 +47,8 @@ impl<'a> Sieve<'a> {
     ) -> Result<Self, ImportError> {
         let Setting { purpose, hints, account, .. } = setting;
         let today = hints.as_of.unwrap_or_else(Day::today);
-        let census = Census::of(features, &fields, today, budget)?;
+        let mut census = Census::of(features, &fields, today, budget)?;
+        answers::find_values(answers::given(purpose, hints), &mut census, features, &fields, today);
         let headings = Vec::from_iter(census.columns.keys().map(String::as_str));
         let schema =
             Schema::of(purpose, &headings, |heading, is_it| census.columns[heading].all().any(is_it));
@@ -191,7 +192,7 @@ impl<'a> Sieve<'a> {
     fn said(&self, value: impl Fn(&str) -> Option<String>) -> Vec<(&Reading<'a>, String, Says)> {
         let say = |own: &Reading| {
             let text = value(&own.heading).unwrap_or_default();
-            let says = own.says(kind(&text, self.today), self.purpose, self.today);
+            let says = own.says(kind(&own.heading, &text, self.today), self.purpose, self.today);
             (says != Says::Nothing).then_some((text, says))
         };
         self.readings.iter().filter_map(|own| say(own).map(|(text, says)| (own, text, says))).collect()
