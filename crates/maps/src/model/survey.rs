@@ -142,9 +142,10 @@ impl Survey {
         let count = |is_one: fn(&Site) -> bool| kept().filter(|(site, _)| is_one(site)).count();
         let (options, sources) = (count(|site| site.prize().is_some()), count(|site| site.is_source));
         let summary = format!(
-            "{} sites ({options} with a revenue, {sources} exchanges, {} left out) and {:.1} km of lines, as {} vertices and \
+            "{} sites ({options} with a revenue, {sources} exchange{}, {} left out) and {:.1} km of lines, as {} vertices and \
              {} edges.",
             sites.len(),
+            if sources == 1 { "" } else { "s" },
             sites.len() - kept().count(),
             metres / 1e3,
             draft.positions.len(),

@@ -398,8 +398,11 @@ impl Bill {
             rows.push(self.earlier.count.onto(row("served before")).with("revenue", revenue));
         }
         let premises = self.has_premises().then_some(("per premise served", served.premises));
+        // What is there already is mostly for those that were served before.
+        let theirs = self.items.iter().filter(|own| own.0.exists && self.earlier.count.sites > 0);
+        let metres = (spent.metres - theirs.map(|own| own.1.metres).sum::<f64>()).max(0.0);
         for (class, count) in [("per site served", served.sites as u64)].into_iter().chain(premises) {
-            let each = |cost| priced(row(class), &Item { metres: spent.metres / count as f64, cost });
+            let each = |cost| priced(row(class), &Item { metres: metres / count as f64, cost });
             rows.extend(self.each_of(count).map(each));
         }
         let takings = [("revenue won", &self.won), ("revenue forgone", &self.forgone)];
@@ -411,7 +414,8 @@ impl Bill {
         rows.extend(unserved.map(|amount| row("forgone at the price").with("revenue", decimal(&amount))));
         rows.extend((self.left_out.sites > 0).then(|| self.left_out.onto(row("left out"))));
         rows.extend(self.bid.rows());
-        let mut exchanges = Vec::from_iter(self.by_exchange.iter().filter(|_| self.by_exchange.len() > 1));
+        let is_news = self.by_exchange.len() > 1 || self.openings.served.sites > 0;
+        let mut exchanges = Vec::from_iter(self.by_exchange.iter().filter(|_| is_news));
         exchanges.sort_unstable_by_key(|(_, (rank, _))| rank);
         for (id, (_, own)) in exchanges {
             rows.push(part(&format!("exchange {id}"), Scope::Exchange(id.clone()), own));

@@ -152,6 +152,17 @@ impl Figures {
                 Some(lack) => format!("The two costs cannot be compared: {lack}."),
                 None => [earlier, self].map(Self::words).join(" "),
             },
+            (Some(_), _) if self.served_before > earlier.served_before && !self.is_kin_of(earlier) => {
+                let own = self
+                    .spent
+                    .as_ref()
+                    .map(|own| format!(", and spends {own} on top of it"))
+                    .unwrap_or_default();
+                format!(
+                    "{name} builds on an earlier plan{own}. Its difference from {} is no saving.",
+                    earlier.name
+                )
+            }
             (Some(found), Some((spent, margin))) if !same_revenues => {
                 // A margin falls by as much as the cost rises.
                 let range = range.map(|[least, most]| [most, least].map(|bound| margin + found - bound));

@@ -47,6 +47,9 @@ pub struct Figures {
     /// Whether it has no cost, for want of its cables.
     #[serde(skip)]
     lacks_cables: bool,
+    /// The sites that earlier plans served.
+    #[serde(skip)]
+    served_before: usize,
 }
 
 impl Figures {
@@ -88,6 +91,7 @@ impl Figures {
             lacks_sites,
             sites_count: bill.has_revenues() || bill.fees.served.sites + bill.openings.served.sites > 0,
             lacks_cables: false,
+            served_before: bill.earlier.count.sites,
         }
     }
 

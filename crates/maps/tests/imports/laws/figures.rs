@@ -199,3 +199,13 @@ fn a_required_site_is_never_left_out() {
     town.plan().assert_costs(2010.0);
     assert!(far([500.0, 1500.0]).fault().contains("--longest-drop"));
 }
+
+#[test]
+fn a_plan_that_builds_on_another_is_no_saving_and_has_only_its_own_metres_for_each_site() {
+    let sites = [site("a", [300.0, 0.0]), site("b", [400.0, 0.0])];
+    let first = street("class,price\n*,10", sites[..1].to_vec()).plan();
+    let next = Town { existing: Some(first.geopackage.clone()), ..street("class,price\n*,10", sites) }.plan();
+    assert!((next.billed("per site served", "metres") - 100.0).abs() < 0.1);
+    let words = next.drawing().figures().difference_from(&first.drawing().figures()).words;
+    assert!(words.contains("builds on an earlier plan") && !words.contains("less"), "{words}");
+}
