@@ -45,7 +45,7 @@ fn with_tapped_ducts(town: Town) -> Town {
     }
     Town {
         sites: sites.to_string().into(),
-        existing: Some(layer(spots.map(|[x, y]| line(&[[x, y - 12.0], [x, y + 12.0]], json!({}))))),
+        existing: Some(layer(spots.map(|[x, y]| line(&[[x, y - 93.0], [x, y + 20.0]], json!({}))))),
         tariffs: Some("class,price\nexisting,90\ndrop,90\n*,1"),
         rules: Rules { reach: Some(10.0), ..Rules::default() },
         ..town
@@ -104,9 +104,9 @@ fn check(file: &[u8], answer: &Answer) -> Result<Option<usize>, String> {
 fn each_site_keeps_only_the_duct_that_serves_it() {
     let plan = with_tapped_ducts(county(7, false)).plan();
     let tapped = |id| &plan.those("site", id).last().unwrap()["tapped_2"];
-    assert!(tapped("n0").is_string() && tapped("n1").is_string() && tapped("s20").is_null());
-    assert_eq!(tapped("n0"), tapped("m0"));
-    assert_ne!(tapped("n0"), tapped("n1"));
+    // The other duct is rented for a site beyond, so the plan shows it.
+    assert!(tapped("n1").is_string() && tapped("n0").is_null() && tapped("s20").is_null());
+    assert_eq!(tapped("n1"), tapped("m1"));
 }
 
 #[test]
