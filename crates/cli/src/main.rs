@@ -11,6 +11,7 @@ mod certificate;
 mod commands;
 mod copies;
 mod exit;
+mod fetch;
 mod flags;
 mod formats;
 mod input;

@@ -91,6 +91,10 @@ impl Stop {
         if self.status() == Status::Cancelled || self.time_left().is_some_and(is_time) {
             self.noticed.get_or_init(Instant::now);
         }
+        self.was_due()
+    }
+
+    pub fn was_due(&self) -> bool {
         self.noticed.get().is_some()
     }
 

@@ -3,6 +3,7 @@
 use crate::loader::{JobSettings, Loaded, fall_back_on_start};
 use api::{Answer, Assurance, Rounded, TimeLeft};
 use protocol::{JobOptions, JobView, Status};
+use rayon::prelude::*;
 use search::Solution;
 use search::outlook::Share;
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,11 @@ impl Trees {
     pub fn of(view: &JobView) -> Self {
         Self { best: view.best.clone(), cheapest: view.cheapest.clone() }
     }
+
+    /// The best, unless the answer was rounded, or has a start that is no dearer.
+    pub fn shown_as_it_is(&self, answer: &Answer) -> Option<&Solution> {
+        self.best.as_deref().filter(|_| answer.rounded.is_none() && !fall_back_on_start(&mut answer.clone()))
+    }
 }
 
 /// Adds the file's hash, and the tree that is shown, or the start if that is cheaper. `None` if the solution is not valid.
@@ -83,6 +89,23 @@ pub(crate) fn with_trees(mut answer: Answer, trees: &Trees, loaded: &Loaded) -> 
         }
     }
     Some(answer)
+}
+
+/// The same for a plan that is only drawn. Its list may be empty, with the edges' places in the file beside it, which take a
+/// sixth of the memory.
+pub fn with_numbers(answer: Answer, view: &JobView, loaded: &Loaded) -> Option<(Answer, Option<Vec<u32>>)> {
+    let trees = Trees::of(view);
+    let Some((best, instance)) = trees.shown_as_it_is(&answer).zip(loaded.file()) else {
+        return Some((with_trees(answer, &trees, loaded)?, None));
+    };
+    let mut edges = loaded.edge_numbers(best)?;
+    // A list cannot tell two edges apart that are alike, and the plan is to be the same.
+    edges.par_iter_mut().for_each(|edge| {
+        let [from, to] = instance.graph().edges()[*edge as usize].ends.map(|end| instance.number_of(end));
+        *edge = instance.find_edge(from, to, &instance.stated_cost(*edge)).unwrap_or(*edge);
+    });
+    let (hash, notes) = (loaded.hash(), instance.notes().to_vec());
+    Some((Answer { instance: hash, notes, edges: Some(Vec::new()), ..answer }, Some(edges)))
 }
 
 fn ends<Cost>(edges: &[(u32, u32, Cost)]) -> Vec<[u32; 2]> {

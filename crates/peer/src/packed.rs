@@ -3,11 +3,12 @@
 //! Whoever has the file makes the edges of it, and so verifies the tree: a peer's child, or `gridwise result`.
 
 use crate::answer::{Trees, with_trees};
-use crate::loader::{JobSettings, Loaded, fall_back_on_start};
+use crate::loader::{JobSettings, Loaded, json_number};
 use api::{Answer, Error, ErrorKind};
 use protocol::JobView;
 use rayon::prelude::*;
-use steiner::format::start;
+use steiner::format::{Scale, plans, start};
+use steiner::graph::Edge;
 
 pub struct PackedAnswer {
     /// It lacks all that takes the file.
@@ -45,38 +46,74 @@ impl PackedAnswer {
         self.answer.rounded.is_some()
     }
 
-    /// The job's file as the job read it, but for its start. Mending that takes longer than all the rest, and it is seldom shown.
-    pub fn load(&self, file: &[u8]) -> Result<Loaded, Error> {
-        self.parse(start::split(file).1)
-    }
-
     fn parse(&self, text: &[u8]) -> Result<Loaded, Error> {
         let loaded = self.settings.solver().and_then(|settings| Loaded::parse_for_trees(text, settings));
         loaded.map_err(|failure| ErrorKind::BadInput.because(failure))
     }
 
-    /// With its edges. `loaded` is from [`Self::load`], and comes back with the start if that is shown.
-    pub fn listed(&self, file: &[u8], loaded: Loaded) -> Result<(Loaded, Answer), Error> {
+    /// With its edges, and the job's file as the job read it. That lacks the start unless it is shown, since mending it takes
+    /// longer than all the rest.
+    pub fn loaded(&self, file: &[u8]) -> Result<(Loaded, Answer), Error> {
         let list = |loaded: Loaded| {
             with_trees(self.answer.clone(), &self.trees, &loaded).map(|own| (loaded, own)).ok_or_else(invalid)
         };
-        let bare = Some(list(loaded)?).filter(|(_, own)| own.edges.is_some() || own.start.is_none());
+        let bare = list(self.parse(start::split(file).1)?)?;
+        let bare = Some(bare).filter(|(_, own)| own.edges.is_some() || own.start.is_none());
         bare.map_or_else(|| list(self.parse(file)?), Ok)
     }
 
-    /// The same, but its list may be empty, with the edges' places in the file beside it. Those take a sixth of the memory.
-    pub fn numbered(&self, file: &[u8], loaded: Loaded) -> Result<(Answer, Option<Vec<u32>>), Error> {
-        let is_plain = !self.is_rounded() && !fall_back_on_start(&mut self.answer.clone());
-        let Some((best, instance)) = self.trees.best.as_ref().filter(|_| is_plain).zip(loaded.file()) else {
-            return self.listed(file, loaded).map(|(_, answer)| (answer, None));
+    /// With its edges.
+    pub fn listed(&self, file: &[u8]) -> Result<Answer, Error> {
+        let Some((answer, Edges(edges, scale), _)) = self.piecewise(file) else {
+            return Ok(self.loaded(file)?.1);
         };
-        let mut edges = loaded.edge_numbers(best).ok_or_else(invalid)?;
-        // A list cannot tell two edges apart that are alike, and the plan is to be the same.
-        edges.par_iter_mut().for_each(|edge| {
-            let [from, to] = instance.graph().edges()[*edge as usize].ends.map(|end| instance.number_of(end));
-            *edge = instance.find_edge(from, to, &instance.stated_cost(*edge)).unwrap_or(*edge);
-        });
-        let (hash, notes) = (loaded.hash(), instance.notes().to_vec());
-        Ok((Answer { instance: hash, notes, edges: Some(Vec::new()), ..self.answer.clone() }, Some(edges)))
+        let listed =
+            |(_, Edge { ends, cost }): (_, Edge)| (ends[0] + 1, ends[1] + 1, json_number(scale.amount(cost)));
+        Ok(Answer { edges: Some(edges.into_par_iter().map(listed).collect()), ..answer })
+    }
+
+    /// The same, but its list may be empty, with the edges' places in the file beside it. Those take a sixth of the memory.
+    pub fn numbered(&self, file: &[u8]) -> Result<(Answer, Option<Vec<u32>>), Error> {
+        match self.piecewise(file) {
+            Some((answer, _, numbers)) => Ok((answer, Some(numbers))),
+            None => Ok((self.loaded(file)?.1, None)),
+        }
+    }
+
+    /// Without the file's graph, if that is in pieces. The checker must find the edges to be a plan, at the answer's cost.
+    fn piecewise(&self, file: &[u8]) -> Option<(Answer, Edges, Vec<u32>)> {
+        let (best, file) = (self.trees.shown_as_it_is(&self.answer)?, start::split(file).1);
+        let pieces = pieces::File::open(file).ok()?;
+        let facts = &pieces.manifest.facts;
+        let read = if facts.limit.is_some() { plans::of_edges } else { plans::of_vertices };
+        let edges = Edges(read(&pieces, &best.bytes)?, Scale { places: facts.decimals });
+        let laying = proof::check_piecewise(file, &edges).ok()??;
+        (laying.units == edges.1.parse(self.answer.cost.as_ref()?.as_str())?.into()).then_some(())?;
+        let (instance, notes) = (Some(pieces.short_hash()), maps::notes(file));
+        Some((
+            Answer { instance, notes, edges: Some(Vec::new()), ..self.answer.clone() },
+            edges,
+            laying.edges,
+        ))
+    }
+}
+
+struct Edges(plans::Listed, Scale);
+
+impl proof::Edges for Edges {
+    fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    fn ends(&self, edge: usize) -> [u32; 2] {
+        self.0[edge].1.ends.map(|end| end + 1)
+    }
+
+    fn units(&self, edge: usize, _: u32) -> Option<u64> {
+        Some(self.0[edge].1.cost)
+    }
+
+    fn shown(&self, edge: usize) -> String {
+        self.1.format(self.0[edge].1.cost)
     }
 }

@@ -1,8 +1,11 @@
 //! Holds an answer against the file, and against a certificate. Every number is read or added up here, and none by the solver.
 
+use crate::listing::Number;
+use crate::piecewise::{Edges, check_piecewise};
 use crate::prices::{Pair, Prices, amount, shown};
 use crate::rejection::ensure;
-use crate::{Certificate, Checked, Instance, Proved};
+use crate::{Certificate, Checked, Cost, Instance, MAX_COST, Proved, text};
+use bigdecimal::BigDecimal;
 use std::io::Read;
 
 /// What it says of its tree. Vertices and costs are in the file's own numbers.
@@ -21,25 +24,54 @@ pub struct Rounded<'a> {
     pub tree: Option<&'a [Pair]>,
 }
 
+impl Edges for Answer<'_> {
+    fn count(&self) -> usize {
+        self.edges.len()
+    }
+
+    fn ends(&self, edge: usize) -> Pair {
+        self.edges[edge].0
+    }
+
+    fn units(&self, edge: usize, decimals: u32) -> Option<Cost> {
+        let in_units = |text: &str| {
+            let number = text::number(text).ok().filter(|own| own.places() <= decimals.into())?;
+            Some(number.in_units(decimals.into())).filter(|&units| units < MAX_COST)
+        };
+        in_units(self.edges[edge].1).or_else(|| in_units(&self.edges[edge].1.to_ascii_lowercase()))
+    }
+
+    fn shown(&self, edge: usize) -> String {
+        self.edges[edge].1.into()
+    }
+}
+
 impl Answer<'_> {
     /// Checks that the edges are a plan, and cost what it says. Returns how many prizes they forgo, unless the file is plain.
     pub fn check(&self, file: &[u8]) -> Checked<Option<usize>> {
+        if let Some(laying) = check_piecewise(file, self)? {
+            return self.ensure_costs(&laying.cost).map(|()| laying.forgone);
+        }
         let prices = Prices::read(file, self.edges.iter().map(|edge| edge.0))?;
         self.check_by(&prices)
     }
 
     fn check_by(&self, prices: &Prices) -> Checked<Option<usize>> {
-        let (plan, stated) = (prices.find(&self.edges)?, self.cost);
-        let (cost, forgone) = prices.price(&plan, None)?;
-        ensure!(cost == amount(stated)?, "the edges cost {}, not {stated}", shown(&cost));
+        let (cost, forgone) = prices.price(&prices.find(&self.edges)?, None)?;
+        self.ensure_costs(&cost).map(|()| (!prices.is_plain()).then_some(forgone))
+    }
+
+    fn ensure_costs(&self, cost: &BigDecimal) -> Checked {
+        let stated = self.cost;
+        ensure!(*cost == amount(stated)?, "the edges cost {}, not {stated}", shown(cost));
         if let Some(bound) = self.lower_bound {
-            ensure!(amount(bound)? <= cost, "the lower bound {bound} is above the cost {stated}");
+            ensure!(amount(bound)? <= *cost, "the lower bound {bound} is above the cost {stated}");
             ensure!(
-                amount(bound)? == cost || !self.says_optimal,
+                amount(bound)? == *cost || !self.says_optimal,
                 "it says optimal, with a lower bound of {bound}"
             );
         }
-        Ok((!prices.is_plain()).then_some(forgone))
+        Ok(())
     }
 
     /// What a certificate must show that no tree costs less than.

@@ -20,6 +20,7 @@ const LAYERS: &[&str] = &[
     "instance",
     "tolls",
     "prices",
+    "piecewise",
     "receipts",
     "format",
     "areas",

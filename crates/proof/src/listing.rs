@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) const MAX_VERTICES: usize = 150_000_000;
 /// A file that declares more than this many vertices that it cannot have named keeps only those that it does name.
-const SPARE_VERTICES: usize = 1 << 16;
+pub(crate) const SPARE_VERTICES: usize = 1 << 16;
 pub(crate) const MAX_PLACES: i64 = 400;
 
 /// The file's numbers, less one, of the vertices that were kept, unless all were.

@@ -43,12 +43,22 @@ struct Block {
     hash: [u8; 32],
 }
 
+/// A file whose manifest has been read, and none of its blocks.
+pub(crate) struct Opened<'a> {
+    hash: [u8; 32],
+    pub vertex_count: usize,
+    pub edge_count: usize,
+    pub decimals: u32,
+    pub limit: Option<u32>,
+    blocks: Vec<(Piece, &'a [u8])>,
+}
+
 /// What one piece lists.
-struct Part {
+pub(crate) struct Part {
     /// Each with its number and its length.
-    edges: Vec<(u32, Ends, Cost, u32)>,
+    pub edges: Vec<(u32, Ends, Cost, u32)>,
     /// A vertex, its role, and any prize and allowance.
-    sites: Vec<(Vertex, u64, Option<Cost>, Option<u32>)>,
+    pub sites: Vec<(Vertex, u64, Option<Cost>, Option<u32>)>,
 }
 
 impl Number for u64 {
@@ -69,7 +79,12 @@ impl Number for u64 {
 
 /// With the hash of its manifest. `None` for a file of another form.
 pub(crate) fn read(file: &[u8]) -> Checked<Option<([u8; 32], Listing<u64>)>> {
-    file.strip_prefix(MAGIC).map(|rest| listing(rest).map_err(|why| why.at("the file"))).transpose()
+    open(file)?.map(|file| Ok((file.hash, listing(&file).map_err(|why| why.at("the file"))?))).transpose()
+}
+
+/// `None` for a file of another form.
+pub(crate) fn open(file: &[u8]) -> Checked<Option<Opened<'_>>> {
+    file.strip_prefix(MAGIC).map(|rest| opened(rest).map_err(|why| why.at("the file"))).transpose()
 }
 
 fn take<'a>(unread: &mut &'a [u8], bytes: u64) -> Checked<&'a [u8]> {
@@ -81,7 +96,7 @@ fn word(unread: &mut &[u8]) -> Checked<u32> {
     Ok(take(unread, 4)?.iter().rfold(0, |word, &byte| word << 8 | u32::from(byte)))
 }
 
-fn listing(mut unread: &[u8]) -> Checked<([u8; 32], Listing<u64>)> {
+fn opened(mut unread: &[u8]) -> Checked<Opened<'_>> {
     ensure!(word(&mut unread)? == FORMAT, "its format is not one that the checker knows");
     let length = word(&mut unread)?;
     let (stated, manifest) = (take(&mut unread, 32)?, take(&mut unread, length.into())?);
@@ -97,26 +112,40 @@ fn listing(mut unread: &[u8]) -> Checked<([u8; 32], Listing<u64>)> {
         "it is too large"
     );
     take(&mut unread, manifest.head.bytes)?;
-    let blocks = manifest.pieces.iter().map(|piece| Ok((piece, take(&mut unread, piece.graph.bytes)?)));
-    let blocks = blocks.collect::<Checked<Vec<_>>>()?;
     let is_dense =
         |piece: &Piece| u64::from(piece.edges.max(piece.sites)) / MOST_PER_BYTE > piece.graph.bytes;
-    ensure!(!manifest.pieces.iter().any(is_dense), "a block is too short for its counts");
+    let Manifest { decimals, limit, pieces, .. } = manifest;
+    let blocks = pieces.into_iter().map(|piece| take(&mut unread, piece.graph.bytes).map(|own| (piece, own)));
+    let blocks = blocks.collect::<Checked<Vec<_>>>()?;
+    ensure!(!blocks.iter().any(|own| is_dense(&own.0)), "a block is too short for its counts");
+    Ok(Opened { hash: hash.into(), vertex_count, edge_count: count as usize, decimals, limit, blocks })
+}
 
+impl Opened<'_> {
+    /// What `read` makes of each piece, in order. Only a few are decoded at once.
+    pub fn parts<T: Send>(
+        &self,
+        read: impl Fn(Part) -> Checked<T> + Sync,
+    ) -> impl Iterator<Item = Checked<T>> {
+        self.blocks.chunks(PIECES_EACH * rayon::current_num_threads()).flat_map(move |some| {
+            let own = |(piece, block): &(Piece, &[u8])| read(Part::of(piece, block, self.limit.is_some())?);
+            Vec::from_par_iter(some.par_iter().map(own))
+        })
+    }
+}
+
+fn listing(file: &Opened) -> Checked<Listing<u64>> {
     let mut listing = Listing {
-        vertex_count,
-        scale: manifest.decimals.into(),
+        vertex_count: file.vertex_count,
+        scale: file.decimals.into(),
         // An edge that no piece lists stays out of range. So none can be listed twice.
-        edges: rayon::iter::repeat_n(([Vertex::MAX; 2], 0), count as usize).collect(),
-        limit: manifest.limit,
-        lengths: vec![0; manifest.limit.map_or(0, |_| count as usize)],
+        edges: rayon::iter::repeat_n(([Vertex::MAX; 2], 0), file.edge_count).collect(),
+        limit: file.limit,
+        lengths: vec![0; file.limit.map_or(0, |_| file.edge_count)],
         ..Listing::default()
     };
-    for some in blocks.chunks(PIECES_EACH * rayon::current_num_threads()) {
-        let parts = some.par_iter().map(|&(piece, block)| Part::of(piece, block, manifest.limit.is_some()));
-        parts.collect::<Checked<Vec<_>>>()?.into_iter().try_for_each(|part| part.add_to(&mut listing))?;
-    }
-    Ok((hash.into(), listing))
+    file.parts(Ok).try_for_each(|part| part?.add_to(&mut listing))?;
+    Ok(listing)
 }
 
 impl Part {

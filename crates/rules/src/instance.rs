@@ -98,6 +98,10 @@ impl steiner::Ruled for Instance {
         self.start.as_ref()
     }
 
+    fn simplest_solution(&self) -> Option<search::Solution> {
+        Some(self.first.as_ref()?.solution(&self.model.network))
+    }
+
     fn admits(&self, edges: &[EdgeId]) -> bool {
         Forest::of_edges(&self.model.network, edges).is_some()
     }

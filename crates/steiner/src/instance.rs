@@ -516,6 +516,11 @@ impl Instance {
         presolve::first_solution(&self.source(), stop)
     }
 
+    /// The one that its model was built with, if it has sites. It takes no search at all.
+    pub fn simplest_solution(&self) -> Option<Solution> {
+        crate::bitmap::solution(&self.model.graph, self.model.ceiling.as_deref()?)
+    }
+
     /// Whether any tree joins the terminals.
     pub fn is_feasible(&self) -> bool {
         self.model.graph.is_feasible()

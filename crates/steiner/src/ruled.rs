@@ -15,6 +15,11 @@ pub trait Ruled: search::Instance {
     /// The given start, mended to keep the rule.
     fn start(&self) -> Option<&Start>;
 
+    /// One that takes no search at all.
+    fn simplest_solution(&self) -> Option<search::Solution> {
+        None
+    }
+
     /// Whether these edges are a plan that keeps the rule.
     fn admits(&self, edges: &[EdgeId]) -> bool;
 

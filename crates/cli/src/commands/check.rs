@@ -98,7 +98,14 @@ pub fn run(args: Args) -> Result<Exit> {
         };
         anyhow::Ok((judged.and_then(|found| claim.ensure_consistent().map(|()| found)), claim.instance))
     };
-    let (hash, checked) = rayon::join(hash, check);
+    // The checker takes a country piece by piece, and the solver's reader would hold all of it.
+    let (hash, checked) = match maps::plan::Country::hash_of(&bytes) {
+        Some(own) => match rayon::join(|| maps::plan::Country::is_whole(&bytes), check) {
+            (true, checked @ Ok((Ok(_), _))) => (Ok(own), checked),
+            (_, checked) => (hash(), checked),
+        },
+        None => rayon::join(hash, check),
+    };
     let (hash, (judged, named)) = (hash.with_context(|| args.file.display().to_string())?, checked?);
     let (verdict, mut message) = judged.unwrap_or_else(|fault| (Outcome::Wrong, format!("{fault:#}")));
     // Other line endings are enough for that, and take nothing from what was shown of this file.

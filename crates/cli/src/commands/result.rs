@@ -1,15 +1,11 @@
 use crate::exit::Exit;
-use crate::map::Map;
+use crate::fetch::Fetch;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::remote::{Remote, Session};
-use crate::{certificate, output, seen};
-use anyhow::{Context, Result, anyhow};
-use api::{Answer, Edges};
+use crate::{certificate, output};
+use anyhow::{Context, Result};
 use indicatif::MultiProgress;
-use peer::loader::Loaded;
-use search::WORKER_STACK_BYTES;
-use std::ops::Deref;
 use std::path::PathBuf;
 
 /// Print a job's best acknowledged tree
@@ -43,8 +39,12 @@ pub fn run(mut args: Args) -> Result<Exit> {
         peer::Allocator::suit_maps();
     }
     output::ensure_usable(args.plan_files.paths().chain(&args.certificate), &[&args.remote.client])?;
-    let (answer, atlas) =
-        args.remote.session(async |session| args.fetch(session, &session.find(&args.job).await?).await)?;
+    let (answer, atlas) = args.remote.session(async |session| {
+        let (job, files) = (&session.find(&args.job).await?, &args.plan_files);
+        Fetch { session, job, name: &args.job, files, waits: args.wait, as_json: args.remote.json }
+            .run(None)
+            .await
+    })?;
     args.plan_files.deliver(atlas.as_ref(), &answer, args.remote.json)?;
     if let Some(path) = &args.certificate {
         if !answer.status.is_proved() {
@@ -57,56 +57,4 @@ pub fn run(mut args: Args) -> Result<Exit> {
         args.remote.session(download).context("no certificate")?;
     }
     Ok(Exit::showing(answer.status, args.wait))
-}
-
-impl Args {
-    async fn fetch(&self, session: &Session, job: &str) -> Result<(Answer, Option<Map>)> {
-        let (files, mut map) = (&self.plan_files, None);
-        if files.are_wanted() || files.has_detail() {
-            let file = session.file(job).await?;
-            if files.are_wanted() && files.draws_by_districts(&file)? {
-                return self.fetch_country(session, job, file).await;
-            }
-            let loaded = Loaded::parse_accepted(&file, crate::input::any_rounding())?;
-            map = files.map(&file, &loaded, self.remote.json)?;
-        }
-        Ok((self.answer(session, job, !files.no_edges || map.is_some()).await?, map))
-    }
-
-    async fn answer(&self, session: &Session, job: &str, with_edges: bool) -> Result<Answer> {
-        let edges = |wanted| if with_edges { wanted } else { Edges::Never };
-        if !self.wait {
-            return Ok(session.read(job, edges(Edges::Always)).await?);
-        }
-        let line = Line::new(&MultiProgress::new(), &self.job);
-        Ok(session.wait_for(job, None, &line, edges(Edges::OnceEnded)).await?)
-    }
-
-    /// No peer lists its edges, which would have it read the file once the job has ended. That is done here, while the job runs.
-    async fn fetch_country(
-        &self,
-        session: &Session,
-        job: &str,
-        file: impl Deref<Target = [u8]> + Send + 'static,
-    ) -> Result<(Answer, Option<Map>)> {
-        let (country, packed) = (self.plan_files.country(file.to_vec())?.into(), session.tree(job).await?);
-        if packed.is_rounded() {
-            return Ok((self.answer(session, job, true).await?, Some(Map::InPieces(country, None))));
-        }
-        let reader = std::thread::Builder::new().stack_size(WORKER_STACK_BYTES);
-        let reader = reader.spawn(move || (packed.load(&file), packed, file))?;
-        let mut latest = None;
-        if self.wait {
-            self.answer(session, job, false).await?;
-            latest = Some(session.tree(job).await?);
-        }
-        let (loaded, first, file) = reader.join().map_err(|_| anyhow!("the job's file cannot be read"))?;
-        let (answer, numbered) =
-            match (latest.unwrap_or(first), self.remote.json && !self.plan_files.no_edges) {
-                (packed, true) => (packed.listed(&file, loaded?)?.1, None),
-                (packed, false) => packed.numbered(&file, loaded?)?,
-            };
-        seen::remember(&answer);
-        Ok((answer, Some(Map::InPieces(country, numbered))))
-    }
 }

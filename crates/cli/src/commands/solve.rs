@@ -13,13 +13,16 @@ use anyhow::{Context, Result};
 use api::{Answer, Assurance, Status};
 use indicatif::MultiProgress;
 use local::{Options, Run};
-use peer::answer::{outline, with_edges};
+use peer::answer::{outline, with_edges, with_numbers};
 use peer::loader::{JobSettings, Loaded, fall_back_on_start, gap_ppm};
 use protocol::{Found, JobView};
 use search::{ArchiveError, Failure};
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+/// Its first tree takes seconds, and so do the listing of one and its bill.
+const LARGE_FILE_BYTES: usize = 8 << 20;
 
 /// Prove an instance's optimum on this machine
 ///
@@ -74,7 +77,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let inputs = Vec::from_iter(start.iter().map(|start| &start.path).chain([&args.file]));
     output::ensure_usable(args.outputs(), &inputs)?;
     let (exit, spent) =
-        prove(&args, &args.file, None, start, args.certificate.as_ref(), |atlas, answer, _| {
+        prove(&args, &args.file, None, start, args.certificate.as_ref(), args.json, |atlas, answer, _| {
             args.plan_files.deliver(atlas, answer, args.json)
         })?;
     spent.into_iter().for_each(Spent::discard);
@@ -82,12 +85,14 @@ pub fn run(args: Args) -> Result<Exit> {
 }
 
 /// The run's saves are not spent unless `deliver` succeeds. It is not called if the run is stopped before the file is read.
+/// Unless it `lists_edges`, a country's are only in its map.
 pub(super) fn prove(
     args: &Args,
     file: &Path,
     text: Option<Vec<u8>>,
     start: Option<Opened>,
     certificate: Option<&PathBuf>,
+    lists_edges: bool,
     deliver: impl FnOnce(Option<&Map>, &Answer, &Input) -> Result<()>,
 ) -> Result<(Exit, Option<Spent>)> {
     peer::Allocator::suit_a_solver(args.threads.count());
@@ -101,11 +106,13 @@ pub(super) fn prove(
         let (name, seconds) = (Input::name_of(file), stop.started.elapsed().as_secs_f64());
         let answer =
             Answer { name, status: stop.status(), failure: stop.shortage(), seconds, ..Answer::default() };
+        eprintln!("{}: stopped before the file was read, so there is no tree", answer.name);
         if args.json { show::json(&answer) } else { show::answer(&answer) }?;
         return Ok((Exit::Unproved, None));
     };
     let atlas = || args.plan_files.map(&input.bytes, &input.loaded, args.json);
-    let atlas = Exit::refusing_what_does_not_fit(atlas)?;
+    let mut atlas = Exit::refusing_what_does_not_fit(atlas)?;
+    let lists_edges = lists_edges || !matches!(atlas, Some(Map::InPieces(..)));
 
     let hash = blake3::hash(&input.bytes);
     let instance = input.loaded.instance();
@@ -126,9 +133,9 @@ pub(super) fn prove(
     saves.others.drain(..).chain(start).for_each(|found| run.offer(&found));
 
     let settings = settings.for_file(&input.loaded, maps::brief_notes(&input.bytes));
-    let job = Job { id: hash.to_hex()[..32].to_owned(), input, settings, stop, run };
+    let job = Job { id: hash.to_hex()[..32].to_owned(), input, settings, stop, run, lists_edges };
     let solved = job.solve(args, draft.as_ref(), &mut saves);
-    let mut answer = match &solved {
+    let (mut answer, numbered) = match &solved {
         Ok(ending) => job.conclude(ending.view.clone(), None),
         Err(failure) => {
             let view = job.view(saves.elapsed());
@@ -146,6 +153,15 @@ pub(super) fn prove(
         answer.assurance = Assurance::Verify;
     }
     let was_cut_short = solved.as_ref().is_ok_and(|ending| ending.was_cut_short);
+    if let Some(Map::InPieces(_, own)) = &mut atlas {
+        *own = numbered;
+        let is_late =
+            job.stop.was_due() && !answer.status.is_proved() && job.input.bytes.len() > LARGE_FILE_BYTES;
+        if is_late && !lists_edges && !args.plan_files.are_wanted() && !args.plan_files.has_detail() {
+            eprintln!("{}: the bill is left out, so as to end on time. --bill would write it", answer.name);
+            (atlas, answer.edges) = (None, None);
+        }
+    }
     let delivered = deliver(atlas.as_ref(), &answer, &job.input);
     let exit = if was_cut_short { Exit::Unproved } else { Exit::after(answer.status) };
     let exit = if lacks_certificate { exit.worst(Exit::BadInput) } else { exit };
@@ -194,6 +210,7 @@ struct Job {
     settings: JobSettings,
     stop: Stop,
     run: Run,
+    lists_edges: bool,
 }
 
 struct Ending {
@@ -218,7 +235,7 @@ impl Job {
                     Some(answer) => line.update(show::summary(&answer)),
                     None => {}
                 }
-                if self.run.has_solution() {
+                if self.run.has_solution() || self.input.bytes.len() > LARGE_FILE_BYTES {
                     self.stop.rehearse(|| self.conclude(self.view(Duration::ZERO), None));
                 }
                 !self.stop.is_due()
@@ -268,7 +285,11 @@ impl Job {
     }
 
     /// A failure costs the bounds. The best tree is checked against the file by itself, and still stands.
-    fn conclude(&self, mut view: JobView, failure: Option<&Failure>) -> Answer {
+    /// Any numbers stand for the answer's edges.
+    fn conclude(&self, mut view: JobView, failure: Option<&Failure>) -> (Answer, Option<Vec<u32>>) {
+        if view.best.is_none() && failure.is_none() && self.settings.start.is_none() {
+            view.best = self.input.loaded.simplest_solution().map(Into::into);
+        }
         if failure.is_some() {
             (view.lower_bound, view.nodes) = (0, 0);
         }
@@ -285,6 +306,10 @@ impl Job {
             failure: Some("the solver's tree is not valid".into()),
             ..answer.clone()
         };
-        with_edges(answer.clone(), &view, &self.input.loaded).unwrap_or_else(invalid)
+        match self.lists_edges {
+            true => with_edges(answer.clone(), &view, &self.input.loaded).map(|own| (own, None)),
+            false => with_numbers(answer.clone(), &view, &self.input.loaded),
+        }
+        .unwrap_or_else(|| (invalid(), None))
     }
 }

@@ -1,10 +1,12 @@
 use crate::batch::{self, Submission};
 use crate::exit::Exit;
+use crate::fetch::Fetch;
+use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::remote::{Remote, Session};
-use crate::solving::Solving;
-use crate::{seen, show};
-use anyhow::{Context, Result};
+use crate::solving::{Solving, text_with_start};
+use crate::{output, seen, show};
+use anyhow::{Context, Result, bail};
 use api::{Answer, Assurance, Client, Edges, SubmitParameters};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
@@ -45,14 +47,24 @@ pub struct Args {
     #[arg(long)]
     certify: bool,
 
-    /// Print each answer without its edges
-    #[arg(long)]
-    no_edges: bool,
+    #[command(flatten)]
+    plan_files: PlanFiles,
 }
 
 impl Args {
     fn prints_edges(&self) -> bool {
-        self.remote.json && !self.no_edges
+        self.remote.json && !self.plan_files.no_edges && !self.plan_files.are_wanted()
+    }
+
+    /// Refuses a plan that cannot be written. With a start the job's file is another, and a pipe cannot be read twice.
+    fn file_of_the_plan(&self) -> Result<Option<Vec<u8>>> {
+        let ([file], true) = (&self.files[..], self.wait) else {
+            bail!("a plan's files need --wait, and one FILE. `gridwise result` writes them for any job");
+        };
+        self.plan_files.detail()?;
+        let inputs = Vec::from_iter([file, &self.remote.client].into_iter().chain(&self.solving.start));
+        output::ensure_usable(self.plan_files.paths(), &inputs)?;
+        (self.solving.start.is_none() && file.is_file()).then(|| text_with_start(file, None)).transpose()
     }
 
     fn settings(&self) -> JobSettings {
@@ -63,9 +75,14 @@ impl Args {
 
 pub fn run(args: Args) -> Result<Exit> {
     peer::Allocator::suit_maps();
+    args.plan_files.warn_of_idle_detail();
+    let own_file = args.plan_files.are_wanted().then(|| args.file_of_the_plan()).transpose()?;
     let files = batch::check(&args.files, args.settings().solver()?, args.solving.open_start()?)?;
     files.iter().filter_map(|file| file.as_ref().err()).for_each(|fault| eprintln!("error: {fault}"));
     let Ok(submissions) = files.into_iter().collect::<Result<Vec<_>, _>>() else { return Ok(Exit::BadInput) };
+    if let Some(file) = own_file {
+        return submissions.into_iter().next().map_or(Ok(Exit::Done), |job| draw(&args, job, file));
+    }
     args.remote.session(async |session| {
         let (screen, uploads) = (MultiProgress::new(), Semaphore::new(BYTES_AT_ONCE as usize));
         let bytes: usize = submissions.iter().map(|job| job.bytes).sum();
@@ -100,6 +117,23 @@ pub fn run(args: Args) -> Result<Exit> {
     })
 }
 
+/// Waits for the one job, and writes its plan as `result` would.
+fn draw(args: &Args, job: Submission, file: Option<Vec<u8>>) -> Result<Exit> {
+    let (files, as_json) = (&args.plan_files, args.remote.json);
+    let (answer, map) = args.remote.session(async |session| {
+        let (name, uploads) = (&job.name.clone(), Semaphore::new(BYTES_AT_ONCE as usize));
+        let client = session.client.clone().for_batch(job.bytes.min(BYTES_AT_ONCE as usize));
+        let line = Line::new(&MultiProgress::new(), name);
+        let job = &see_through(args, session, (&client, &uploads), job, &line).await?.job;
+        drop(line);
+        Fetch { session, job, name, files, waits: true, as_json }
+            .run(file)
+            .await
+            .with_context(|| format!("{name}: job {job} goes on, but its plan is not written"))
+    })?;
+    files.deliver(map.as_ref(), &answer, as_json).map(|()| Exit::showing(answer.status, true))
+}
+
 async fn see_through(
     args: &Args,
     session: &Session,
@@ -128,7 +162,7 @@ async fn see_through(
     if args.wait || args.files.len() > 1 {
         line.announce(format!("acknowledged as job {}", answer.job));
     }
-    if !args.wait {
+    if !args.wait || args.plan_files.are_wanted() {
         return Ok(answer);
     }
     let lost = format!("{name}: job {} goes on, but cannot be followed", answer.job);

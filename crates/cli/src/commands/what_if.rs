@@ -135,11 +135,18 @@ pub fn run(args: Args) -> Result<Exit> {
         return finish(variant, original.json);
     };
     drop((input, variant, old));
-    let (exit, saves) =
-        solve::prove(original, output, None, None, original.certificate.as_ref(), |atlas, answer, input| {
+    let (exit, saves) = solve::prove(
+        original,
+        output,
+        None,
+        None,
+        original.certificate.as_ref(),
+        true,
+        |atlas, answer, input| {
             let delivered = original.plan_files.deliver(atlas, answer, original.json);
             show_difference(&plan, input, answer, changes.as_deref(), original.json).and(delivered)
-        })?;
+        },
+    )?;
     // The original's answer is in no file, so `--resume` needs its saves for as long as the variant's.
     if let Some(saves) = saves {
         old_saves.into_iter().chain([saves]).for_each(Spent::discard);
@@ -206,7 +213,7 @@ fn old_answer(
         return Ok((Answer { edges, ..Answer::default() }, None));
     }
     let mut solved = None;
-    let (_, saves) = solve::prove(original, file, text, start, None, |_, answer, _| {
+    let (_, saves) = solve::prove(original, file, text, start, None, true, |_, answer, _| {
         eprintln!("{}: {}", answer.name, show::summary(answer));
         ensure!(answer.status != Status::Cancelled, "stopped before the variant was written");
         ensure!(answer.instance == input.loaded.hash(), "{} has changed meanwhile", file.display());

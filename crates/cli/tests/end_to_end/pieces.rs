@@ -74,6 +74,11 @@ fn a_fleet_takes_pieces_and_draws_their_plan() {
     fleet.desk.write("solved.json", &solved.stdout);
     let expected = features(&fleet.desk.read("solved.geojson"));
     let submitted = fleet.ask("submit pieces.stp --start solved.json --wait").exits(0).answer();
+    let drawn =
+        fleet.ask("submit pieces.stp --wait --no-edges --geojson submitted.geojson").exits(0).answer();
+    assert_eq!([&drawn["cost"], &drawn["edges"]], [&solved.answer()["cost"], &Value::Null]);
+    assert_eq!(features(&fleet.desk.read("submitted.geojson")), expected);
+    fleet.ask("submit pieces.stp --gpkg plan.gpkg").complains(2, "need --wait");
     let (status, posted) =
         fleet.http(1, "POST /v1/jobs", &std::fs::read(fleet.desk.path("pieces.stp")).unwrap());
     assert_eq!(status, 200, "{posted}");
@@ -95,5 +100,19 @@ fn a_fleet_takes_pieces_and_draws_their_plan() {
             [expected.clone(), expected.clone()],
             "{status}"
         );
+    }
+}
+
+#[test]
+fn a_map_that_has_been_read_has_a_plan_at_any_time_limit() {
+    let desk = Desk::new();
+    import(&desk, "pieces");
+    for rule in ["", "--max-route 500"] {
+        desk.run(&format!("what-if pieces.stp --revenue-factor 2 {rule} -o limited.stp")).exits(0);
+        let solved = desk.run("solve limited.stp --time-limit 0 --no-save --json");
+        if !solved.stderr.contains("stopped before the file was read") {
+            desk.write("answer.json", &solved.stdout);
+            desk.run("check limited.stp answer.json").exits(0);
+        }
     }
 }

@@ -66,8 +66,17 @@ impl Country {
         File::open(start::split(file).1).ok().map(|own| own.short_hash())
     }
 
+    /// Whether a file in pieces has every block as it was written.
+    pub fn is_whole(file: &[u8]) -> bool {
+        File::open(start::split(file).1).is_ok_and(|own| own.ensure_whole().is_ok())
+    }
+
     pub fn hash(&self) -> &str {
         &self.hash
+    }
+
+    pub fn file(&self) -> &[u8] {
+        &self.file
     }
 
     pub fn into_file(self) -> Vec<u8> {

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use std::io::Cursor;
 use std::sync::Arc;
-use steiner::format::start;
+use steiner::format::{Amount, start};
 use steiner::{Assurance, Instance, Settings};
 
 /// Streets in a grid, with several exchanges, and a site that is too far from any street.
@@ -327,4 +327,65 @@ fn pieces_travel_as_they_are_with_a_start_or_without() {
         assert!(api::Upload::measure(&upload).unwrap().lines > parse(&whole).graph().edges().len() as u64);
         assert_eq!(parse(&whole).start().is_some(), !front.is_empty());
     }
+}
+
+#[test]
+fn the_checker_finds_the_same_piece_by_piece_as_in_the_whole_text() {
+    let (mut dice, mut verdicts) = (rand_pcg::Pcg64::seed_from_u64(1), [0; 2]);
+    for town in counties() {
+        let (file, solved) = (written(&town.request(), Form::Pieces), town.plan());
+        let instance = parse(&file);
+        let all = instance.stated_edges(&Vec::from_iter(0..instance.graph().edges().len() as u32));
+        let laid = solved.answer.edges.iter().flatten();
+        let laid = Vec::from_iter(laid.map(|(a, b, cost)| (*a, *b, Amount::parse(cost.as_str()).unwrap())));
+        for round in 0..400 {
+            let mut edges = laid.clone();
+            // Another way into one vertex often leaves a plan, and with a limit one that is too long.
+            for _ in 0..round % 3 {
+                let new = all[dice.random_range(0..all.len())].clone();
+                let meets = |own: &(u32, u32, _)| [own.0, own.1].contains(&new.0);
+                let near = Vec::from_iter((0..edges.len()).filter(|&own| meets(&edges[own])));
+                if !near.is_empty() && dice.random_bool(0.8) {
+                    edges.swap_remove(near[dice.random_range(0..near.len())]);
+                }
+                edges.extend(dice.random_bool(0.8).then_some(new));
+            }
+            match round % 23 {
+                0 => edges[0].2 = edges[0].2.plus(1),
+                1 => edges[0].1 += dice.random_range(1..3) * (round % 2 * 100_000 + 1),
+                _ => {}
+            }
+            let cost = instance.total(&edges).plus(u64::from(round % 23 == 2)).to_string().parse().ok();
+            let edges =
+                edges.iter().map(|(a, b, cost)| Some((*a, *b, cost.to_string().parse().ok()?))).collect();
+            let answer = Answer { cost, edges, ..Answer::default() };
+            let [piecewise, whole] = [&file, solved.file.as_bytes()].map(|file| check(file, &answer));
+            assert_eq!(piecewise.as_ref().ok(), whole.as_ref().ok(), "{round}: {piecewise:?}, {whole:?}");
+            verdicts[usize::from(whole.is_ok())] += usize::from(round % 3 > 0);
+        }
+    }
+    assert!(verdicts.iter().all(|&count| count > 100), "{verdicts:?}");
+}
+
+#[test]
+fn a_set_of_vertices_is_the_same_plan_with_the_model_and_without() {
+    let (mut dice, mut plans) = (rand_pcg::Pcg64::seed_from_u64(2), 0);
+    let transit = Town { rules: Rules { transit: true, ..Rules::default() }, ..county(9, true) };
+    for town in counties().into_iter().take(4).chain([transit]) {
+        let file = written(&town.request(), Form::Pieces);
+        let (instance, pieces) = (parse(&file), pieces::File::open(&file).unwrap());
+        for round in 0..40 {
+            let chosen = (0..instance.graph().vertex_count()).map(|_| dice.random_range(0..400) >= round);
+            let solution = instance.solution_on(chosen.collect());
+            let Some((edges, solution)) =
+                solution.and_then(|own| Some((instance.edges_if_valid(&own)?, own)))
+            else {
+                continue;
+            };
+            let listed = steiner::format::plans::of_vertices(&pieces, &solution.bytes).unwrap();
+            assert_eq!(Vec::from_iter(listed.iter().map(|own| own.0)), edges, "{round}");
+            plans += 1;
+        }
+    }
+    assert!(plans > 30, "{plans}");
 }

@@ -90,7 +90,7 @@ impl Job {
     }
 
     pub fn of((packed, file): (PackedAnswer, Vec<u8>)) -> Result<Self, api::Error> {
-        let (loaded, answer) = packed.listed(&file, packed.load(&file)?)?;
+        let (loaded, answer) = packed.loaded(&file)?;
         Ok(Self { file, loaded, answer })
     }
 }

@@ -4,10 +4,14 @@ use super::problem::{Problem, Recall};
 use super::registry;
 use super::units::{Units, json_number};
 use api::{Answer, Assurance, Decimal, Rounded, Start, Status};
+use rayon::prelude::*;
 use search::{Failure, Instance, Solution};
 use std::sync::Arc;
 use steiner::format::Amount;
 use steiner::{Settings, StatedEdge};
+
+/// Fewer are listed on the caller's own.
+const EDGES_FOR_A_THREAD: usize = 1 << 18;
 
 #[derive(Clone)]
 pub struct Loaded {
@@ -129,6 +133,11 @@ impl Loaded {
         self.problem.start()?.solution.clone()
     }
 
+    /// For a run that is stopped before it has found any.
+    pub fn simplest_solution(&self) -> Option<Solution> {
+        self.problem.simplest_solution()
+    }
+
     pub fn edges_of_start(&self) -> Option<Vec<api::Edge>> {
         let (instance, start) = self.file().zip(self.problem.start())?;
         Some(shown_edges(instance, instance.stated_edges(&start.edges)))
@@ -182,7 +191,8 @@ fn shown_cost(instance: &steiner::Instance, stated: &[(u32, u32, Amount)]) -> Am
 }
 
 fn shown_edges(instance: &steiner::Instance, stated: Vec<(u32, u32, Amount)>) -> Vec<api::Edge> {
-    let edges = stated.into_iter().map(|edge| instance.tolls().net(edge));
+    let edges =
+        stated.into_par_iter().with_min_len(EDGES_FOR_A_THREAD).map(|edge| instance.tolls().net(edge));
     edges.map(|(from, to, cost)| (from, to, json_number(cost))).collect()
 }
 

@@ -34,6 +34,11 @@ pub trait Problem: Send + Sync {
         None
     }
 
+    /// One that takes no search at all.
+    fn simplest_solution(&self) -> Option<Solution> {
+        None
+    }
+
     /// By their places in the file. `None` unless the solution is valid, and costs what it says.
     fn edges(&self, _: &Solution) -> Option<Vec<u32>> {
         None
@@ -81,6 +86,10 @@ impl Problem for Plain {
         self.0.start()
     }
 
+    fn simplest_solution(&self) -> Option<Solution> {
+        self.0.simplest_solution()
+    }
+
     fn edges(&self, solution: &Solution) -> Option<Vec<u32>> {
         self.0.edges_if_valid(solution)
     }
@@ -123,6 +132,10 @@ impl Problem for WithRule {
 
     fn start(&self) -> Option<&Start> {
         self.ruled.start()
+    }
+
+    fn simplest_solution(&self) -> Option<Solution> {
+        self.ruled.simplest_solution()
     }
 
     fn edges(&self, solution: &Solution) -> Option<Vec<u32>> {

@@ -5,7 +5,7 @@ use search::Cost;
 use serde::{Deserialize, Serialize};
 use steiner::format::Scale;
 
-pub(super) fn json_number(cost: impl ToString) -> Decimal {
+pub(crate) fn json_number(cost: impl ToString) -> Decimal {
     cost.to_string().parse().expect("a formatted cost is a JSON number")
 }
 

@@ -100,6 +100,14 @@ impl Forest {
         }
     }
 
+    /// Its edges, less the branches in which no vertex `is_needed`.
+    pub fn pruned(mut self, all: &[Edge], is_needed: impl Fn(Vertex) -> bool) -> Vec<EdgeId> {
+        let mut is_idle = vec![false; all.len()];
+        self.peel(all, |leaf| !is_needed(leaf), |_, edge, _| is_idle[edge as usize] = true);
+        self.edges.retain(|&edge| !is_idle[edge as usize]);
+        self.edges
+    }
+
     /// Its longest path. No two vertices that the edges join lie further apart.
     pub fn diameter(&self, all: &[Edge]) -> Cost {
         let (mut heights, mut longest) = (vec![0; self.roots.len()], 0);
@@ -123,13 +131,10 @@ pub(super) fn spanning(graph: &Graph, chosen: &[bool]) -> Option<Tree> {
 
 fn on_all_threads(graph: &Graph, chosen: &[bool]) -> Option<Tree> {
     let is_inside = |edge: &Edge| edge.ends.iter().all(|&end| chosen[end as usize]);
-    let mut forest = Forest::of(graph.vertex_count(), graph.edges(), is_inside);
+    let forest = Forest::of(graph.vertex_count(), graph.edges(), is_inside);
     let is_joined = |pair: &[Vertex]| forest.roots[pair[0] as usize] == forest.roots[pair[1] as usize];
     graph.terminals().windows(2).all(is_joined).then_some(())?;
-    let mut is_idle = vec![false; graph.edges().len()];
-    forest.peel(graph.edges(), |leaf| !graph.is_terminal(leaf), |_, edge, _| is_idle[edge as usize] = true);
-    forest.edges.retain(|&edge| !is_idle[edge as usize]);
-    Some(Tree::new(graph, forest.edges))
+    Some(Tree::new(graph, forest.pruned(graph.edges(), |leaf| graph.is_terminal(leaf))))
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod model;
 mod numbering;
 mod penalties;
 mod plain_line;
+pub mod plans;
 mod protection;
 mod reading;
 mod routes;

@@ -211,13 +211,7 @@ pub fn open_country(
     (packed, file): (PackedAnswer, Vec<u8>),
     detail: Detail,
 ) -> Result<(Country, Answer, Option<Vec<u32>>), api::Error> {
-    let loaded = packed.load(&file)?;
-    loaded
-        .file()
-        .into_iter()
-        .try_for_each(|instance| detail.check(instance))
-        .map_err(|error| bad_input(error).0)?;
-    let (answer, numbered) = packed.numbered(&file, loaded)?;
+    let (answer, numbered) = packed.numbered(&file)?;
     crate::memory::return_freed_memory();
     Ok((Country::new(file, detail).map_err(refused)?, answer, numbered))
 }
