@@ -3,7 +3,7 @@
 use crate::output;
 use anyhow::Result;
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use maps::gis::write::{self, Layer};
+use maps::gis::write::{self, Table};
 use std::path::{Path, PathBuf};
 
 pub const GEOPACKAGE: &[&str] = &["gpkg"];
@@ -40,8 +40,15 @@ pub fn is_geopackage(path: &Path) -> bool {
     has_ending(path, GEOPACKAGE)
 }
 
-pub fn write_sheet(path: &Path, layer: &Layer) -> Result<()> {
-    output::write(path, |out| {
-        if has_ending(path, &["xlsx"]) { write::xlsx(layer, out) } else { write::csv(layer, out) }
-    })
+pub fn is_workbook(path: &Path) -> bool {
+    has_ending(path, &["xlsx"])
+}
+
+pub fn write_sheet(path: &Path, layer: &dyn Table) -> Result<()> {
+    output::write(
+        path,
+        |out| {
+            if is_workbook(path) { write::xlsx(layer, out) } else { write::csv(layer, out) }
+        },
+    )
 }

@@ -19,7 +19,11 @@ use std::path::PathBuf;
 const NO_ROOM: &str = "the memory ran out while the plan was drawn, so its bill and files are missing or old. \
                        `gridwise plan` makes them from an answer in JSON";
 
-/// What `solve` and `result` share.
+/// Each has about two cables.
+const MOST_SITES_OF_WORKBOOK: u64 = 1 << 20;
+const MOST_SITES_OF_SHAPEFILES: u64 = 5_000_000;
+
+/// What `solve`, `submit`, `result` and `plan` share.
 #[derive(Clone, clap::Args)]
 pub struct PlanFiles {
     /// Write the plan as a GeoPackage, with the layers cables, sites, report, bill and about
@@ -203,7 +207,21 @@ impl PlanFiles {
     /// Of such a file. It can give every kind of plan.
     pub fn country(&self, file: Vec<u8>) -> Result<Country> {
         let country = Country::new(file, self.detail()?)?;
+        self.ensure_formats_hold(country.required_sites())?;
         self.make_folder().map(|()| country)
+    }
+
+    /// So many sites would outgrow these formats, which should not show only after the solve.
+    fn ensure_formats_hold(&self, sites: u64) -> Result<()> {
+        ensure!(
+            sites <= MOST_SITES_OF_WORKBOOK || !self.csv.as_deref().is_some_and(formats::is_workbook),
+            "the cables of {sites} sites are too many rows for .xlsx; write .csv"
+        );
+        ensure!(
+            sites <= MOST_SITES_OF_SHAPEFILES || self.shapefiles.is_none(),
+            "a Shapefile holds 2 GiB, which is too little for {sites} sites; write --gpkg or --parquet"
+        );
+        Ok(())
     }
 
     /// Refuses what this map cannot give, and makes the folder.
@@ -262,7 +280,7 @@ impl PlanFiles {
                 let own = draw().context("the plan cannot be drawn")?;
                 let written;
                 (plan, written) = match own {
-                    Drawn::Spooled(own) if !self.needs_all_rows() => {
+                    Drawn::Spooled(own) if self.shapefiles.is_none() => {
                         summed_up(self.write_in_slabs(&own), own)
                     }
                     Drawn::Spooled(own) => self.written(own.unpacked()),
@@ -308,20 +326,15 @@ impl PlanFiles {
 
     /// A bill needs none.
     pub fn needs_rows(&self) -> bool {
-        self.needs_all_rows() || self.gpkg.is_some() || self.geojson.is_some() || self.layers.is_some()
-    }
-
-    fn needs_all_rows(&self) -> bool {
-        self.parquet.is_some() || self.shapefiles.is_some() || self.csv.is_some()
+        let files = [&self.gpkg, &self.geojson, &self.parquet, &self.shapefiles, &self.csv];
+        files.iter().any(|own| own.is_some()) || self.layers.is_some()
     }
 
     pub fn write(&self, plan: &Plan) -> Result<()> {
         self.write_in_slabs(plan)?;
-        self.parquet.iter().try_for_each(|path| output::write(path, |out| plan.write_geoparquet(out)))?;
         self.shapefiles
             .iter()
-            .try_for_each(|path| output::write_seeking(path, |out| plan.write_shapefiles(out)))?;
-        self.csv.iter().try_for_each(|path| formats::write_sheet(path, &plan.sheet()))
+            .try_for_each(|path| output::write_seeking(path, |out| plan.write_shapefiles(out)))
     }
 
     fn write_in_slabs(&self, plan: &Plan<impl Table>) -> Result<()> {
@@ -331,6 +344,8 @@ impl PlanFiles {
         self.geojson.iter().try_for_each(|path| output::write(path, |out| plan.write_geojson(out)))?;
         let write_bill = |path: &PathBuf| formats::write_sheet(path, &plan.bill.layer());
         self.bill.iter().try_for_each(write_bill)?;
+        self.parquet.iter().try_for_each(|path| output::write(path, |out| plan.write_geoparquet(out)))?;
+        self.csv.iter().try_for_each(|path| formats::write_sheet(path, &plan.sheet()))?;
         let Some(Layers { files: [cables, sites, report, bill, equipment], .. }) = &self.layers else {
             return Ok(());
         };

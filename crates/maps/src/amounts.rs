@@ -22,8 +22,11 @@ pub fn apportion(shares: Vec<f64>, total: Amount) -> Vec<Amount> {
         let due = Amount::parse(&format!("{sum:.places$}")).filter(|_| sum < most && Some(number) < last);
         due.map_or_else(|| total.clone(), |due| due.min(total.clone()))
     };
-    let pay = |number: usize| due(number).minus(&number.checked_sub(1).map(due).unwrap_or_default());
-    (0..sums.len()).into_par_iter().with_min_len(LEAST_PER_THREAD).map(pay).collect()
+    let dues = Vec::from_par_iter((0..sums.len()).into_par_iter().with_min_len(LEAST_PER_THREAD).map(due));
+    dues.iter()
+        .zip([&Amount::default()].into_iter().chain(&dues))
+        .map(|(due, before)| due.minus(before))
+        .collect()
 }
 
 /// To hundredths.

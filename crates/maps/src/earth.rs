@@ -11,6 +11,8 @@ type Vector = [f64; 3];
 /// Positions along roads are kept to about a centimetre, as OpenStreetMap keeps them.
 pub const STEPS_PER_DEGREE: f64 = 1e7;
 
+const SLACK_METRES: f64 = 2e-7;
+
 /// On a sphere, which is quick and up to 0.5% off.
 pub fn kilometres(from: Position, to: Position) -> f64 {
     Haversine.distance(geo::Point::from(from), to.into()) / 1e3
@@ -23,6 +25,34 @@ pub fn metres(from: Position, to: Position) -> f64 {
 
 pub fn length(polyline: &[Position]) -> f64 {
     polyline.windows(2).fold(0.0, |sum, leg| sum + metres(leg[0], leg[1]))
+}
+
+/// The same to within [`SLACK_METRES`] a leg, and for short legs ten times as fast.
+pub fn length_about(polyline: &[Position]) -> f64 {
+    polyline
+        .windows(2)
+        .fold(0.0, |sum, leg| sum + short_metres(leg[0], leg[1]).unwrap_or_else(|| metres(leg[0], leg[1])))
+}
+
+/// A length that is `rounded` to what the exact one is. So an instance and its variants agree, whichever release made each.
+pub fn length_for<T: PartialEq>(polyline: &[Position], rounded: impl Fn(f64) -> T) -> f64 {
+    let (about, slack) = (length_about(polyline), SLACK_METRES * polyline.len() as f64);
+    if rounded(about - slack) == rounded(about + slack) { about } else { length(polyline) }
+}
+
+/// By the radii of curvature at the middle, with the next term of a sphere's series. `None` beyond about a kilometre.
+fn short_metres(from: Position, to: Position) -> Option<f64> {
+    const RADIUS: f64 = 6_378_137.0;
+    const FLATTENING: f64 = 1.0 / 298.257_223_563;
+    const ECCENTRICITY_SQUARED: f64 = FLATTENING * (2.0 - FLATTENING);
+    const MOST_SQUARED_RADIANS: f64 = 2.5e-8;
+    let [east, north] = [0, 1].map(|axis| (to[axis] - from[axis]).to_radians().powi(2));
+    (east + north <= MOST_SQUARED_RADIANS && from[1].abs().max(to[1].abs()) <= 90.0).then_some(())?;
+    let width = from[1].midpoint(to[1]).to_radians().cos().powi(2);
+    let bulge = 1.0 - ECCENTRICITY_SQUARED * (1.0 - width);
+    let next = east * (north * (2.0 * width - 3.0) - east * width * (1.0 - width)) / 12.0;
+    let flat = north * ((1.0 - ECCENTRICITY_SQUARED) / bulge).powi(2) + east * width;
+    Some(RADIUS * ((flat + next).max(0.0) / bulge).sqrt())
 }
 
 pub fn is_within(one: Position, other: Position, metres: f64) -> bool {
@@ -193,4 +223,21 @@ fn dot(left: Vector, right: Vector) -> f64 {
 
 fn norm(vector: Vector) -> f64 {
     dot(vector, vector).sqrt()
+}
+
+#[test]
+fn a_short_leg_is_measured_well_within_the_slack_anywhere() {
+    use rand::{Rng, SeedableRng};
+    let mut dice = rand_pcg::Pcg64Mcg::seed_from_u64(1);
+    for round in 0..100_000 {
+        let latitude: f64 = dice.random_range(-90.0..90.0);
+        let from = [
+            dice.random_range(-180.0..180.0),
+            if round % 5 == 0 { 90.0 - latitude.abs() / 1e4 } else { latitude },
+        ];
+        let most = 0.009 / f64::from(1 << (round % 12));
+        let to = from.map(|degrees| degrees + dice.random_range(-most..most));
+        let error = short_metres(from, to).map_or(0.0, |short| (short - metres(from, to)).abs());
+        assert!(error < SLACK_METRES / 4.0, "{from:?} {to:?} {error}");
+    }
 }

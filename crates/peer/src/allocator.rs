@@ -46,6 +46,12 @@ impl Allocator {
         }
     }
 
+    /// Between two stages of a map. What one thread has freed of another's blocks stays that one's until it looks.
+    pub fn tidy_up() {
+        rayon::spawn_broadcast(|_| return_freed_memory());
+        return_freed_memory();
+    }
+
     /// To be called before any thread is started.
     pub fn suit_a_solver(threads: usize) {
         Self::use_huge_pages();

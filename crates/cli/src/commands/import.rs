@@ -7,7 +7,11 @@ use anyhow::{Context, Result};
 use indicatif::MultiProgress;
 use maps::gis::{Dataset, Fields, write};
 use maps::{Budget, Day, Hints, Import, Imported, Refusal, Renames, Rules, Unwritten};
+use std::cell::Cell;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// Turn roads and sites, or towns and candidate routes, into an instance that keeps their names and places
 ///
@@ -236,6 +240,14 @@ impl Args {
         let all = |paths: &[PathBuf]| paths.iter().map(|path| Opened::new(path)).collect::<Result<Vec<_>>>();
         let (crs, decimal_mark) = (given(&self.crs)?, given(&self.decimal_mark).context("--decimal-mark")?);
         let line = Line::new(&MultiProgress::new(), &self.output.display().to_string());
+        let tidied = Cell::new(Instant::now());
+        let progress = |doing: &str, share| {
+            line.show_share(doing, share);
+            if tidied.get().elapsed() > TIDY_EVERY {
+                peer::Allocator::tidy_up();
+                tidied.set(Instant::now());
+            }
+        };
         let Roads { reach, drops, longest_drop, snap, transit, .. } = self.roads;
         Ok(Import {
             name: &self.output.file_stem().unwrap_or_default().to_string_lossy(),
@@ -267,6 +279,6 @@ impl Args {
             junctions: self.towns.junctions,
             price_per_km: self.towns.price_per_km,
         }
-        .prepare(&Budget::unlimited().with_progress(&|doing, share| line.show_share(doing, share)))?)
+        .prepare(&Budget::unlimited().with_progress(&progress))?)
     }
 }

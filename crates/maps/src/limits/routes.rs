@@ -157,7 +157,8 @@ fn lengths(draft: &Draft) -> Vec<u32> {
         let [from, to] = [draft.positions[ends[0]].filter(|_| is_cable[edge])?, draft.positions[ends[1]]?];
         let polyline =
             buildings.polyline(ends[0] as u32 + 1, [from, to], bends.get(&edge).copied().unwrap_or_default());
-        Some((1e3 * earth::length(&polyline)).ceil() as u32)
+        let millimetres = |metres: f64| (1e3 * metres).ceil() as u32;
+        Some(millimetres(earth::length_for(&polyline, millimetres)))
     };
     (0..draft.edges.len()).into_par_iter().map(|edge| length(edge).unwrap_or(0)).collect()
 }

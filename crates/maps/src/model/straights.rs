@@ -22,6 +22,8 @@ pub struct Straight<'a> {
 pub struct Straights<'a> {
     ground: &'a Ground,
     pub reach: Option<f64>,
+    /// Of cost, in one of the currency.
+    units: f64,
     /// Those that are served by cable within reach.
     sites: Index<(usize, Position)>,
 }
@@ -30,7 +32,12 @@ impl<'a> Straights<'a> {
     pub fn new(draft: &Draft, ground: &'a Ground, reach: Option<f64>) -> Self {
         let sites = draft.groups.iter().take_while(|_| reach.is_some());
         let sites = sites.filter_map(|site| draft.positions[site].map(|at| ([at; 2], (site, at))));
-        Self { ground, reach, sites: Index::new(sites).for_wide_searches() }
+        Self {
+            ground,
+            reach,
+            units: 10f64.powi(draft.scale.places as i32),
+            sites: Index::new(sites).for_wide_searches(),
+        }
     }
 
     pub fn drop(
@@ -55,6 +62,10 @@ impl<'a> Straights<'a> {
                 near.into_iter().filter_map(|(site, at)| Some((site, Plane::at(at).span(leg, reach)?))),
             );
         }
-        Ok(Some(Straight { leg, rate, metres: earth::metres(leg[0], leg[1]), has_door: false, passed }))
+        let metres = match passed.is_empty() {
+            true => earth::length_for(&leg, |metres| (rate.price * metres * self.units).round()),
+            false => earth::length(&leg),
+        };
+        Ok(Some(Straight { leg, rate, metres, has_door: false, passed }))
     }
 }

@@ -20,14 +20,24 @@ impl<'a> Audit<'a> {
     }
 
     /// What priced these edges of one kind, for which today's rules give `quote`.
-    pub fn borne_out<'b>(&self, quote: Quote, laid: impl Iterator<Item = &'b Laid>) -> Quote {
-        let (Self { atlas, skews }, mut rates, mut last) = (self, Rates::ANY, None);
-        for Laid { edge, ends, cost, .. } in laid {
-            let Some(place) = atlas.place_of_stretch(*edge) else { continue };
-            let stretch = *last.insert(&atlas.stretches[place]);
-            let skew = *skews[place].get_or_init(|| self.skew(stretch));
-            rates = rates.with(float(cost), earth::length(&atlas.polyline(*edge, *ends)), skew);
+    pub fn borne_out<'b>(&self, quote: Quote, laid: impl Iterator<Item = &'b Laid> + Clone) -> Quote {
+        let Self { atlas, skews } = self;
+        let explaining = |skew: &dyn Fn(usize) -> f64| {
+            let (mut rates, mut last) = (Rates::ANY, None);
+            for Laid { edge, ends, cost, .. } in laid.clone() {
+                let Some(place) = atlas.place_of_stretch(*edge) else { continue };
+                last = Some(&atlas.stretches[place]);
+                rates =
+                    rates.with(float(cost), earth::length_about(&atlas.polyline(*edge, *ends)), skew(place));
+            }
+            (rates, last)
+        };
+        // Nearly every rate needs no allowance for skew.
+        if quote.rate.is_none_or(|rate| explaining(&|_| 0.0).0.allow(rate)) {
+            return quote;
         }
+        let (rates, last) =
+            explaining(&|place| *skews[place].get_or_init(|| self.skew(&atlas.stretches[place])));
         match (&atlas.recipe, last, quote.rate) {
             (Some(recipe), Some(Stretch(_, role, class, attributes)), Some(rate)) if !rates.allow(rate) => {
                 recipe.quote_within(rates, *role, class, &attributes.fields())

@@ -71,6 +71,11 @@ impl Country {
         File::open(start::split(file).1).is_ok_and(|own| own.ensure_whole().is_ok())
     }
 
+    /// Of those that every plan serves.
+    pub fn required_sites(&self) -> u64 {
+        File::open(&self.file).map_or(0, |own| own.manifest.total(|piece| piece.sites - piece.prizes))
+    }
+
     pub fn hash(&self) -> &str {
         &self.hash
     }

@@ -108,7 +108,7 @@ impl<'a> Feed<'a> {
         serve_within_reach(atlas, &mut feed);
         let measure = |&Laid { edge, ends, .. }: &Laid| {
             let is_cable = atlas.is_geographic && atlas.is_cable(edge);
-            if is_cable { earth::length(&atlas.polyline(edge, ends)) } else { 0.0 }
+            if is_cable { earth::length_about(&atlas.polyline(edge, ends)) } else { 0.0 }
         };
         let metres = Vec::from_par_iter(laid.par_iter().map(measure));
         for node in 0..feed.nodes.len() {

@@ -7,7 +7,7 @@ use super::seal::{self, Digest};
 use crate::earth::Position;
 use crate::read::gis::write::Layer;
 use crate::read::gis::write::{self, Row, Spool, Table, Types};
-use crate::read::gis::{Fields, OF_ROAD};
+use crate::read::gis::{Fields, OF_ROAD, is_same_word};
 use rayon::prelude::*;
 use std::io::{self, Write};
 use std::sync::{Mutex, PoisonError};
@@ -86,6 +86,24 @@ impl<T: Table> Plan<T> {
         Layer { name: "about", shape: None, columns: &["about", "value"], rows: rows.collect() }
     }
 
+    /// Its cables and then its sites, in one table.
+    pub fn write_geoparquet(&self, out: impl Write) -> io::Result<()> {
+        let layers: [&dyn Table; _] = [&self.cables, &self.sites];
+        let head = self.sealed(&layers).with("notes", &self.notes);
+        write::geoparquet(&head, &self.with_equipment(&layers), self.is_geographic, out)
+    }
+
+    /// One row a cable. Between towns, the first three columns are those of a routes file.
+    pub fn sheet(&self) -> impl Table {
+        let &Layer { name, shape, columns, .. } = self.cables.outline();
+        let columns = columns.strip_prefix(&["kind"]).unwrap_or(columns);
+        Sheet(&self.cables, Layer { name, shape, columns, rows: Vec::new() })
+    }
+
+    pub fn write_csv(&self, out: impl Write) -> io::Result<()> {
+        write::csv(&self.sheet(), out)
+    }
+
     pub fn write_geopackage(&self, out: impl Write + io::Seek) -> io::Result<()> {
         let digest = Mutex::new(Digest::with_room_for(&[&self.cables, &self.sites]));
         let digest = || digest.lock().unwrap_or_else(PoisonError::into_inner);
@@ -136,6 +154,42 @@ impl Table for Tap<'_> {
     }
 }
 
+/// Cables with this outline, and without what only a GIS needs.
+struct Sheet<'a>(&'a dyn Table, Layer);
+
+fn is_for_a_sheet(name: &str) -> bool {
+    !is_same_word(name, "kind") && !is_same_word(name, OF_ROAD)
+}
+
+impl Table for Sheet<'_> {
+    fn outline(&self) -> &Layer {
+        &self.1
+    }
+
+    fn count(&self) -> usize {
+        self.0.count()
+    }
+
+    fn bounds(&self) -> Option<[Position; 2]> {
+        None
+    }
+
+    fn types(&self) -> Types {
+        let mut types = self.0.types();
+        types.retain(is_for_a_sheet);
+        types
+    }
+
+    fn try_each(&self, work: Work) -> io::Result<()> {
+        let row = |row: &Row| {
+            let mut fields = row.fields.clone();
+            fields.retain(is_for_a_sheet);
+            Row::plain(fields)
+        };
+        self.0.try_each(&mut |rows| work(&Vec::from_par_iter(rows.par_iter().map(row))))
+    }
+}
+
 impl Plan {
     pub fn into_drawing(self) -> Drawing {
         Drawing { head: self.head, cables: self.cables.rows, sites: self.sites.rows }
@@ -146,27 +200,5 @@ impl Plan {
         let about = self.about(&seal::of(&self.head, &[&self.cables, &self.sites]));
         let layers = [&self.cables, &self.sites, &self.report, &self.bill.layer(), &about];
         write::shapefiles(&Vec::from_iter(layers.into_iter().chain(&self.equipment)), self.is_geographic, out)
-    }
-
-    /// Its cables and then its sites, in one table.
-    pub fn write_geoparquet(&self, out: impl Write) -> io::Result<()> {
-        let head = self.sealed(&[&self.cables, &self.sites]).with("notes", &self.notes);
-        let layers = Vec::from_iter([&self.cables, &self.sites].into_iter().chain(&self.equipment));
-        write::geoparquet(&head, &layers, self.is_geographic, out)
-    }
-
-    /// One row a cable. Between towns, the first three columns are those of a routes file.
-    pub fn sheet(&self) -> Layer {
-        let row = |row: &Row| {
-            let mut fields = row.fields.clone();
-            ["kind", OF_ROAD].into_iter().for_each(|name| fields.remove(name));
-            Row::plain(fields)
-        };
-        let columns = self.cables.columns.strip_prefix(&["kind"]).unwrap_or(self.cables.columns);
-        Layer { rows: self.cables.rows.par_iter().map(row).collect(), columns, ..self.cables }
-    }
-
-    pub fn write_csv(&self, out: impl Write) -> io::Result<()> {
-        write::csv(&self.sheet(), out)
     }
 }

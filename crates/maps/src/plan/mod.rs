@@ -35,6 +35,7 @@ mod routing;
 mod rows;
 mod runs;
 mod seal;
+mod sealed;
 mod shares;
 mod skeleton;
 mod spot;

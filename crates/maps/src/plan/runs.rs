@@ -23,7 +23,7 @@ use crate::read::tags::level::{Level, structure};
 use indexmap::{IndexMap, IndexSet};
 use rayon::prelude::*;
 use std::sync::OnceLock;
-use steiner::format::Amount;
+use steiner::format::{Amount, Scale};
 
 /// A row of the plan's cables, and the node at its far end.
 pub struct Run {
@@ -127,16 +127,16 @@ pub fn merge(lines: &Lines, feed: &Feed) -> (Vec<Run>, Ends) {
             .with("kind", "cable")
             .with("class", class)
             .with("status", status)
-            .with("metres", to_centimetres(earth::length(&polyline)))
+            .with("metres", to_centimetres(earth::length_for(&polyline, to_centimetres)))
             .with_amount("cost", Some(&cost))
             .with("from", ends.id(atlas, feed, start))
             .with("to", ends.id(atlas, feed, end))
             .with("site", site.map(|stop| feed.stops[stop].id))
-            .with_amount(RATE, quote.rate.and_then(|rate| Amount::parse(&rate.to_string())).as_ref())
+            .with_amount(RATE, quote.rate.and_then(as_amount).as_ref())
             .with("tariff_row", quote.row)
             .with(PRIVATE, is_private.then_some(true));
         let mut attributes = shared(along.iter().map(|road| &road.fields).collect());
-        if attributes.text(&["class"]).as_deref() == Some(class) {
+        if attributes.cell("class").as_deref() == Some(class) {
             attributes.remove("class");
         }
         let fields = match role {
@@ -147,6 +147,16 @@ pub fn merge(lines: &Lines, feed: &Feed) -> (Vec<Run>, Ends) {
     };
     let runs = drafts.into_par_iter().filter_map(run).collect();
     (runs, ends)
+}
+
+/// Most rates are whole hundredths, and need not be spelt.
+fn as_amount(rate: f64) -> Option<Amount> {
+    let cents = (rate * 100.0 + 0.5) as u32;
+    if f64::from(cents) / 100.0 == rate {
+        Some(Scale { places: 2 }.amount(cents.into()))
+    } else {
+        Amount::parse(&rate.to_string())
+    }
 }
 
 /// Whether it would come to the site if it went straight on.

@@ -2,11 +2,10 @@
 
 use super::bill;
 use super::columns::{self, FEE};
-use crate::earth::STEPS_PER_DEGREE;
+use super::sealed::Line;
 use crate::read::gis::write::{Row, Table};
 use crate::read::gis::{Fields, RATE};
 use rayon::prelude::*;
-use std::fmt::Write;
 
 /// What a plan's file says of its answer, which the seal covers.
 const SEALED: [&str; 7] = ["status", "cost", "lower_bound", "instance", "variant_of", "terms", "tree"];
@@ -27,24 +26,23 @@ pub fn of(head: &Fields, layers: &[&dyn Table]) -> String {
 
 /// Up to 0.4 a seal covered no figure but costs and revenues.
 pub fn fits(stated: &str, head: &Fields, layers: [&[Row]; 2]) -> bool {
-    [figures, |_: &Row| String::new()].into_iter().any(|figures| {
+    [figures, |_: &Row, _: &mut Line| ()].into_iter().any(|figures| {
         let mut digest = Digest::default();
         layers.iter().for_each(|rows| digest.add_rows(rows, figures));
         stated == digest.with_head(head)
     })
 }
 
-fn figures(Row { polyline, fields }: &Row) -> String {
-    match polyline.len() {
-        1 => {
-            let numbers = ["premises", "cost_share", "route_metres"].map(|name| number(fields, name));
-            format!("{numbers:?} {:?}", ["source", "serve", "required"].map(|name| fields.flag(name)))
-        }
-        _ => format!(
-            "{:?} {:?}",
-            ["metres", "km", RATE].map(|name| number(fields, name)),
-            fields.cell("class")
-        ),
+fn figures(Row { polyline, fields }: &Row, line: &mut Line) {
+    let numbers = |line: &mut Line, names: [&str; 3]| {
+        line.list(names, |line, name| line.number(fields.cell(name).as_deref()))
+    };
+    if polyline.len() == 1 {
+        numbers(line, ["premises", "cost_share", "route_metres"]);
+        line.push(" ").list(["source", "serve", "required"], |line, name| line.flag(fields.flag(name)));
+    } else {
+        numbers(line, ["metres", "km", RATE]);
+        line.push(" ").text(fields.cell("class").as_deref());
     }
 }
 
@@ -65,39 +63,51 @@ impl Digest {
         self.add_rows(rows, figures);
     }
 
-    fn add(&mut self, lines: impl ParallelIterator<Item = String>) {
-        self.0.par_extend(lines.map(|line| *blake3::hash(line.as_bytes()).as_bytes()));
+    fn add<'a>(
+        &mut self,
+        rows: impl ParallelIterator<Item = &'a Row>,
+        spell: impl Fn(&Row, &mut Line) + Sync + Send,
+    ) {
+        self.0.par_extend(rows.map_init(Line::default, |line, row| {
+            spell(row, line);
+            line.digest()
+        }));
     }
 
-    fn add_rows(&mut self, rows: &[Row], figures: fn(&Row) -> String) {
-        let line = |row: &Row| {
-            let amount = if row.polyline.len() > 1 { "cost" } else { "revenue" };
-            // A plan with no fees has the seal that it always had, whatever a site's own attributes are called.
-            let fee = columns::fee(&row.fields).and_then(|_| {
-                number(&row.fields, FEE).or_else(|| number(&row.fields, columns::OPENING_COST))
-            });
-            let fee = fee.map(|fee| format!(" {fee}")).unwrap_or_default();
-            format!("{} {:?} {:?}{fee}", place(row), row.fields.cell("status"), number(&row.fields, amount))
-                + &figures(row)
-        };
-        self.add(rows.par_iter().filter(|row| !row.polyline.is_empty()).map(line));
+    fn add_rows(&mut self, rows: &[Row], figures: fn(&Row, &mut Line)) {
+        self.add(
+            rows.par_iter().filter(|row| !row.polyline.is_empty()),
+            |row @ Row { polyline, fields }, line| {
+                line.place(polyline).push(" ").text(fields.cell("status").as_deref());
+                line.push(" ")
+                    .number(fields.cell(if polyline.len() > 1 { "cost" } else { "revenue" }).as_deref());
+                // A plan with no fees has the seal that it always had, whatever a site's own attributes are called.
+                let fee = columns::fee(fields)
+                    .and_then(|_| number(fields, FEE).or_else(|| number(fields, columns::OPENING_COST)));
+                fee.into_iter().for_each(|fee| _ = line.push(&format!(" {fee}")));
+                figures(row, line);
+            },
+        );
     }
 
     pub fn with_head(mut self, head: &Fields) -> String {
-        self.add([SEALED.map(|name| head.text(&[name]).unwrap_or_default()).join("\n")].into_par_iter());
+        let facts = SEALED.map(|name| head.text(&[name]).unwrap_or_default()).join("\n");
+        self.0.push(blake3::hash(facts.as_bytes()).into());
         self.finish()
     }
 
     /// What a cost is over: the sites that are part of the problem, and what each is worth. An id may be only a row's number.
     pub fn add_terms(&mut self, sites: &[Row], is_geographic: bool) {
-        let is_in =
-            |site: &&Row| site.fields.text(&["status"]).is_some_and(|status| status != bill::LEFT_OUT);
-        let terms = |site: &Row| {
-            let which = if is_geographic { Some(place(site)) } else { site.fields.text(&["site", "town"]) };
-            let prize = site.fields.text(&["revenue"]).filter(|_| site.fields.flag("required") != Some(true));
-            format!("{which:?} {prize:?} {:?}", site.fields.flag("source"))
-        };
-        self.add(sites.par_iter().filter(is_in).map(terms));
+        let is_in = |site: &&Row| site.fields.cell("status").is_some_and(|status| status != bill::LEFT_OUT);
+        self.add(sites.par_iter().filter(is_in), |Row { polyline, fields }, line| {
+            match is_geographic {
+                true => _ = line.push("Some(\"").place(polyline).push("\")"),
+                false => line.text(fields.text(&["site", "town"]).as_deref()),
+            }
+            line.push(" ")
+                .text(fields.cell("revenue").filter(|_| fields.flag("required") != Some(true)).as_deref());
+            line.push(" ").flag(fields.flag("source"));
+        });
     }
 
     pub fn finish(mut self) -> String {
@@ -109,20 +119,6 @@ impl Digest {
 /// Of a premise, which follows the digest in the terms of a plan that has one.
 pub fn price(terms: &str) -> Option<String> {
     terms.get(DIGITS..).filter(|price| !price.is_empty()).map(str::to_owned)
-}
-
-fn place(row: &Row) -> String {
-    let mut text = String::with_capacity(26 * row.polyline.len());
-    row.polyline.iter().flatten().for_each(|&degrees| {
-        // Nearly all are whole centimetres, and a whole number is spelt five times as fast.
-        let steps = (degrees * STEPS_PER_DEGREE).abs();
-        let (whole, sign) = (steps.round() as u64, if degrees.is_sign_negative() { "-" } else { "" });
-        _ = match steps < 1e12 && (steps - whole as f64).abs() < 0.4 {
-            true => write!(text, "{sign}{}.{:07},", whole / 10_000_000, whole % 10_000_000),
-            false => write!(text, "{degrees:.7},"),
-        };
-    });
-    text
 }
 
 /// A GeoPackage holds it as a float.

@@ -61,7 +61,10 @@ impl Tariffs {
         let (crosses, stated) =
             (fields.text(&[CROSSES]), fields.text(&[RATE]).and_then(|rate| rate.parse().ok()));
         let (rate, row) = match role {
-            Role::Road => (self.of_road(class, fields).amount(), self.row_of(Line::Road(class, fields))),
+            Role::Road => {
+                let row = self.row_of(Line::Road(class, fields));
+                (self.price(row).amount(), row)
+            }
             Role::Existing | Role::ExistingDrop => {
                 (self.of_existing(fields).amount(), self.row_of(Line::Existing(fields)))
             }

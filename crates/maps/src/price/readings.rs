@@ -14,7 +14,7 @@ impl Tariffs {
     pub(super) fn readings(&self, class: &str, fields: &Fields) -> Vec<(String, Fields)> {
         let is_list = |text: &str| text.contains([';', '[', '(']);
         let others = || CLASS[..3].chunks(1).filter_map(|name| fields.text(name)).filter(|own| own != class);
-        if !fields.iter().any(|(_, value)| is_list(value.get())) && others().next().is_none() {
+        if !fields.unparsed().any(|(_, value)| is_list(value)) && others().next().is_none() {
             return Vec::new();
         }
         let is_named = |class: &str| {

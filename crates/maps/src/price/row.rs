@@ -141,7 +141,8 @@ impl Tariff {
 
 /// Of the attribute that a column is for. A sheet's first heading has lost any `#`, so that makes no other name.
 pub fn value(fields: &Fields, name: &str) -> Option<String> {
-    fields.text(&[name, name.get(..SHAPEFILE_LETTERS).unwrap_or(name)]).or_else(|| {
+    let cut = name.get(..SHAPEFILE_LETTERS).filter(|own| own.len() < name.len());
+    fields.text(&[name]).or_else(|| fields.text(cut.as_slice())).or_else(|| {
         let (own, _) =
             fields.unparsed().find(|(own, _)| is_same_word(uncommented(own), uncommented(name)))?;
         fields.text(&[own])

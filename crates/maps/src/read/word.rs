@@ -16,7 +16,14 @@ pub fn bare(text: &str) -> String {
 }
 
 pub fn is_bare(text: &str, word: &str) -> bool {
-    letters(text).eq(word.chars())
+    match text.is_ascii() {
+        true => text
+            .bytes()
+            .filter(u8::is_ascii_alphanumeric)
+            .map(|own| own.to_ascii_lowercase())
+            .eq(word.bytes()),
+        false => letters(text).eq(word.chars()),
+    }
 }
 
 /// The list has spaces between its words.

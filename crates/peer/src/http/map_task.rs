@@ -139,13 +139,10 @@ fn spooled(
 
 impl Format {
     pub fn write(self, plan: &Plan, reply: &mut dyn Write) -> Done {
-        let written = match self {
-            Self::Parquet => plan.write_geoparquet(reply),
-            Self::Shapefiles => spooled(reply, |file| plan.write_shapefiles(file)),
-            Self::Csv => plan.write_csv(reply),
-            _ => return self.write_in_slabs(plan, reply),
-        };
-        written.map_err(unavailable)
+        match self {
+            Self::Shapefiles => spooled(reply, |file| plan.write_shapefiles(file)).map_err(unavailable),
+            _ => self.write_in_slabs(plan, reply),
+        }
     }
 
     pub fn needs_no_rows(self) -> bool {
@@ -154,7 +151,7 @@ impl Format {
 
     pub fn write_packed(self, plan: Plan<Spool>, reply: &mut dyn Write) -> Done {
         match self {
-            Self::Parquet | Self::Shapefiles | Self::Csv => self.write(&plan.unpacked(), reply),
+            Self::Shapefiles => self.write(&plan.unpacked(), reply),
             _ => self.write_in_slabs(&plan, reply),
         }
     }
@@ -167,7 +164,9 @@ impl Format {
             Self::Bill => write::csv(&plan.bill.layer(), reply),
             Self::Report => plan.write_layer(&plan.report, reply),
             Self::Figures => return write_json(&plan.figures(), reply),
-            Self::Parquet | Self::Shapefiles | Self::Csv => unreachable!("these need all rows at once"),
+            Self::Parquet => plan.write_geoparquet(reply),
+            Self::Csv => plan.write_csv(reply),
+            Self::Shapefiles => unreachable!("these need all rows at once"),
             Self::Roads => return Err(bad_input("the roads are those of a job, and no part of a plan").0),
         };
         written.map_err(unavailable)

@@ -188,6 +188,14 @@ impl Amount {
         }
     }
 
+    /// What `read` makes of its text, which nearly always takes no memory.
+    pub fn spelt<T>(&self, read: impl FnOnce(&str) -> T) -> T {
+        match &self.0 {
+            &Exact::Short(digits, places) => read(spell(digits, places, &mut [0; _])),
+            Exact::Long(number) => read(&number.to_plain_string()),
+        }
+    }
+
     /// The nearest.
     pub fn float(&self) -> f64 {
         match self.0 {
@@ -247,10 +255,7 @@ impl<'a> std::iter::Sum<&'a Amount> for Amount {
 
 impl fmt::Display for Amount {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.0 {
-            &Exact::Short(digits, places) => formatter.pad(spell(digits, places, &mut [0; _])),
-            Exact::Long(number) => formatter.pad(&number.to_plain_string()),
-        }
+        self.spelt(|text| formatter.pad(text))
     }
 }
 

@@ -1,6 +1,7 @@
 //! A feature's attributes. Numbers stay text, so that costs stay exact.
 
 use super::named::Named;
+pub use super::named::is_same_word;
 use serde::de::{Error, IgnoredAny, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
@@ -21,24 +22,6 @@ pub struct Attributes(Option<Box<RawValue>>);
 #[derive(Clone, Default)]
 pub struct Fields(pub(super) Named);
 
-/// Whatever their case, and the spaces round them.
-#[inline]
-pub fn is_same_word(one: &str, other: &str) -> bool {
-    // Nearly all that are asked about differ in their first letters.
-    let first = |word: &str| word.bytes().next().filter(u8::is_ascii_graphic);
-    first(one).zip(first(other)).is_none_or(|(one, other)| one.eq_ignore_ascii_case(&other))
-        && is_same_throughout(one, other)
-}
-
-fn is_same_throughout(one: &str, other: &str) -> bool {
-    let is_plain = |word: &str| word.bytes().all(|byte| byte.is_ascii_graphic());
-    if one == other || (is_plain(one) && is_plain(other)) {
-        return one.eq_ignore_ascii_case(other);
-    }
-    let (one, other) = (one.trim(), other.trim());
-    one.eq_ignore_ascii_case(other) || (!one.is_ascii() && one.to_lowercase() == other.to_lowercase())
-}
-
 impl Attributes {
     pub fn json(&self) -> &str {
         self.0.as_deref().map_or(NONE, RawValue::get)
@@ -49,8 +32,32 @@ impl Attributes {
     }
 
     pub fn fields(&self) -> Fields {
-        self.0.as_ref().and_then(|json| serde_json::from_str(json.get()).ok()).unwrap_or_default()
+        let parse = |json: &str| flat(json).or_else(|| serde_json::from_str(json).ok());
+        self.0.as_ref().and_then(|json| parse(json.get())).unwrap_or_default()
     }
+}
+
+/// Of a valid object, in a third of a parser's time. `None` unless it has no escapes, no lists or objects and no spare spaces.
+fn flat(json: &str) -> Option<Fields> {
+    let end_of = |text: &str, from: usize, marks: [u8; 2]| {
+        Some(from + text.as_bytes().get(from..)?.iter().position(|byte| marks.contains(byte))?)
+    };
+    let (mut rest, mut fields) = (json.strip_prefix('{')?, Fields(Named::with_room(json.len())));
+    while let Some(member) = rest.strip_prefix('"') {
+        let (name, value) = member.split_at(end_of(member, 0, *b"\"\\")?);
+        let value = value.strip_prefix("\":")?;
+        let end = match value.bytes().next()? {
+            b'"' => Some(end_of(value, 1, *b"\"\\")? + 1).filter(|&end| value.as_bytes()[end - 1] == b'"')?,
+            b'0'..=b'9' | b'-' | b't' | b'f' => end_of(value, 0, *b",}")?,
+            _ => return None,
+        };
+        fields.0.insert(name, value[..end].trim_ascii_end());
+        match &value[end..] {
+            "}" => return Some(fields),
+            more => rest = more.strip_prefix(',')?,
+        }
+    }
+    None
 }
 
 impl Serialize for Attributes {
@@ -139,7 +146,7 @@ impl Fields {
 
     #[must_use]
     pub fn with_amount(mut self, name: &str, amount: Option<&Amount>) -> Self {
-        amount.iter().for_each(|amount| self.0.insert(name, &amount.to_string()));
+        amount.iter().for_each(|amount| amount.spelt(|text| self.0.insert(name, text)));
         self
     }
 
@@ -177,7 +184,9 @@ impl Fields {
 
     /// Whatever the case of its name.
     pub fn remove(&mut self, name: &str) {
-        self.0.retain(|own, _| !is_same_word(own, name));
+        if self.0.may_have(name) {
+            self.0.retain(|own, _| !is_same_word(own, name));
+        }
     }
 
     pub fn retain(&mut self, keep: impl Fn(&str) -> bool) {
@@ -208,15 +217,13 @@ impl Fields {
     }
 
     /// The same of one name, with no copy.
+    #[inline]
     pub fn cell(&self, wanted: &str) -> Option<Cow<'_, str>> {
         let trimmed = |json| match unquoted(json) {
             Cow::Borrowed(text) => Cow::Borrowed(text.trim()),
             Cow::Owned(text) => Cow::Owned(text.trim().into()),
         };
-        self.0.find_map(
-            |name| is_same_word(name, wanted),
-            |json| Some(trimmed(json)).filter(|text| !text.is_empty()),
-        )
+        self.0.find_map(wanted, |json| Some(trimmed(json)).filter(|text| !text.is_empty()))
     }
 
     /// A way that was merged of several lists their values, as `a;b`, as `["a", "b"]` or `['a', 'b']`, or as GDAL's `(2:a,b)`.
@@ -249,5 +256,20 @@ pub(super) fn unquoted(json: &str) -> Cow<'_, str> {
     match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         Some(text) if text.contains('\\') => serde_json::from_str(json).map_or(json.into(), Cow::Owned),
         text => text.unwrap_or(json).into(),
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_flat_object_is_read_as_a_parser_would(
+        members in proptest::collection::vec(r#" ?"(a|B|é|,|\\"|\\u0041){0,2}" ?: ?("(x|,|\}|:|\\"|\\\\| ){0,3}"|-?[1-9](e2)?|true|null|\[1,2\]) ?"#, 1..4),
+        is_tight: bool,
+    ) {
+        let json = format!("{{{}}}", members.join(","));
+        let json = if is_tight { json.replace(' ', "") } else { json };
+        let parsed: Fields = serde_json::from_str(&json).unwrap();
+        assert!(flat(&json).is_none_or(|own| own.unparsed().eq(parsed.unparsed())), "{json}");
+        assert!(flat(r#"{"a":"b","c":1}"#).is_some());
     }
 }

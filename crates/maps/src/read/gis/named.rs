@@ -17,44 +17,54 @@ const GROWTH_BYTES: usize = 64;
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub enum Named {
     /// Each name and its value, after their lengths in one digit and two. A search hops from name to name.
-    Text(String),
+    /// The number has the [`mark`] of each, so that most searches for a name that is not there end at once.
+    Text(String, u64),
     Map(Box<IndexMap<String, Box<str>>>),
 }
 
 impl Default for Named {
     fn default() -> Self {
-        Self::Text(String::new())
+        Self::Text(String::new(), 0)
     }
 }
 
 impl Named {
     pub fn roomy() -> Self {
-        Self::Text(String::with_capacity(MOST_TEXT_BYTES))
+        Self::with_room(MOST_TEXT_BYTES)
+    }
+
+    pub fn with_room(bytes: usize) -> Self {
+        Self::Text(String::with_capacity(bytes.min(MOST_TEXT_BYTES)), 0)
     }
 
     pub fn insert(&mut self, name: &str, json: &str) {
         let more = HEAD_BYTES + name.len() + json.len();
         match self {
             Self::Map(map) => _ = map.insert(name.into(), json.into()),
-            Self::Text(text) if text.len() + more > MOST_TEXT_BYTES || name.len() >= BASE => {
+            Self::Text(text, _) if text.len() + more > MOST_TEXT_BYTES || name.len() >= BASE => {
                 let map = pairs(text).chain([(name, json)]).map(|(name, json)| (name.into(), json.into()));
                 *self = Self::Map(Box::new(map.collect()));
             }
-            Self::Text(text) if pairs(text).any(|(own, _)| own == name) => {
+            Self::Text(text, marks)
+                if *marks & mark(name) != 0 && pairs(text).any(|(own, _)| own == name) =>
+            {
                 *text = joined(
                     text.len() + json.len(),
                     pairs(text).map(|old| if old.0 == name { (name, json) } else { old }),
                 );
             }
-            Self::Text(text) => push(text, (name, json)),
+            Self::Text(text, marks) => {
+                push(text, (name, json));
+                *marks |= mark(name);
+            }
         }
     }
 
     /// By name and value.
     pub fn retain(&mut self, keep: impl Fn(&str, &str) -> bool) {
         match self {
-            Self::Text(text) if pairs(text).all(|(name, json)| keep(name, json)) => {}
-            Self::Text(text) => {
+            Self::Text(text, _) if pairs(text).all(|(name, json)| keep(name, json)) => {}
+            Self::Text(text, _) => {
                 *text = joined(text.len(), pairs(text).filter(|&(name, json)| keep(name, json)))
             }
             Self::Map(map) => map.retain(|name, json| keep(name, json)),
@@ -63,21 +73,25 @@ impl Named {
 
     pub fn get(&self, name: &str) -> Option<&RawValue> {
         match self {
-            Self::Text(text) => raw(pairs(text).find(|&(own, _)| own == name)?.1),
+            _ if !self.may_have(name) => None,
+            Self::Text(text, _) => raw(pairs(text).find(|&(own, _)| own == name)?.1),
             Self::Map(map) => raw(map.get(name)?),
         }
     }
 
-    /// The first thing that is made of a value with a fitting name.
+    /// False only if it has no name that is the [same word](is_same_word).
     #[inline]
-    pub fn find_map<'a, T>(
-        &'a self,
-        fits: impl Fn(&str) -> bool,
-        make: impl Fn(&'a str) -> Option<T>,
-    ) -> Option<T> {
-        let own = |(name, json): (&str, &'a str)| if fits(name) { make(json) } else { None };
+    pub fn may_have(&self, name: &str) -> bool {
+        !matches!(self, Self::Text(_, marks) if marks & mark(name) == 0)
+    }
+
+    /// The first thing that is made of a value whose name is the same word.
+    #[inline]
+    pub fn find_map<'a, T>(&'a self, wanted: &str, make: impl Fn(&'a str) -> Option<T>) -> Option<T> {
+        self.may_have(wanted).then_some(())?;
+        let own = |(name, json): (&str, &'a str)| if is_same_word(name, wanted) { make(json) } else { None };
         match self {
-            Self::Text(text) => pairs(text).find_map(own),
+            Self::Text(text, _) => pairs(text).find_map(own),
             Self::Map(map) => map.iter().find_map(|(name, json)| own((name, json))),
         }
     }
@@ -88,9 +102,42 @@ impl Named {
 
     pub fn unparsed(&self) -> impl Iterator<Item = (&str, &str)> {
         match self {
-            Self::Text(text) => Either::Left(pairs(text)),
+            Self::Text(text, _) => Either::Left(pairs(text)),
             Self::Map(map) => Either::Right(map.iter().map(|(name, json)| (&**name, &**json))),
         }
+    }
+}
+
+/// Whatever their case, and the spaces round them.
+#[inline]
+pub fn is_same_word(one: &str, other: &str) -> bool {
+    // Nearly all that are asked about differ in their first letters, or their last.
+    let differ = |letter: fn(&[u8]) -> Option<&u8>| match [one, other].map(|word| letter(word.as_bytes())) {
+        [Some(one), Some(other)] => {
+            !one.eq_ignore_ascii_case(other) && one.is_ascii_graphic() && other.is_ascii_graphic()
+        }
+        _ => false,
+    };
+    !differ(<[u8]>::first) && !differ(<[u8]>::last) && (one == other || is_same_throughout(one, other))
+}
+
+fn is_same_throughout(one: &str, other: &str) -> bool {
+    let (one, other) = (one.trim(), other.trim());
+    one.eq_ignore_ascii_case(other) || (!one.is_ascii() && one.to_lowercase() == other.to_lowercase())
+}
+
+/// One bit, which is alike for the same words, or all bits where that is not plain to see.
+#[inline]
+fn mark(name: &str) -> u64 {
+    match *name.as_bytes() {
+        [first, second, .., last] if [first, second, last].iter().all(u8::is_ascii_graphic) => {
+            let letters = u32::from_le_bytes([first, second, last, 0]) | 0x20_2020;
+            1 << (letters.wrapping_mul(0x9E37_79B1) >> 26)
+        }
+        // Such as `to` and `id`.
+        [first, last] if first.is_ascii_graphic() && last.is_ascii_graphic() => 1,
+        [only] if only.is_ascii_graphic() => 1,
+        _ => u64::MAX,
     }
 }
 
@@ -143,6 +190,15 @@ fn push(text: &mut String, (name, json): (&str, &str)) {
 
 #[cfg(test)]
 proptest::proptest! {
+    #[test]
+    fn a_name_is_found_by_any_spelling_of_it(one in "[aAkK\u{212A}éÉ _]{0,4}", other in "[aAkK\u{212A}éÉ _]{0,4}") {
+        for wanted in [other, one.to_lowercase(), one.trim().to_uppercase(), format!(" {one}")] {
+            let mut named = Named::default();
+            named.insert(&one, "1");
+            assert_eq!(named.find_map(&wanted, Some).is_some(), is_same_throughout(&one, &wanted), "{one:?} {wanted:?}");
+        }
+    }
+
     #[test]
     fn it_behaves_as_a_map(steps in proptest::collection::vec(("[ab\\x00é]{0,2}|n{127,128}", "[x\\x00\"]{0,3}|y{125,126}|y{400}", 0..8), 0..30)) {
         let (mut named, mut map) = (Named::default(), IndexMap::<String, String>::new());

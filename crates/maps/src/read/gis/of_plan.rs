@@ -45,20 +45,20 @@ pub fn is_a_plans_column(name: &str) -> bool {
 /// Whether a feature is one of a plan's. A planner's own layer may have a `kind` too.
 pub fn is_of_plan(fields: &Fields) -> bool {
     // Between towns, an early release wrote no status.
-    let status = || fields.text(&["status"]).map(|status| ["new", "existing"].contains(&&*status));
-    let marks: &[_] = match fields.text(&["kind"]).as_deref() {
+    let status = || fields.cell("status").map(|status| ["new", "existing"].contains(&&*status));
+    let marks: &[_] = match fields.cell("kind").as_deref() {
         Some("cable") => match status() {
-            Some(true) if fields.text(&["metres"]).is_some() => &["class", "cost"],
+            Some(true) if fields.cell("metres").is_some() => &["class", "cost"],
             // Its planner has noted how far the works are.
             Some(false) => PREMISES_BEYOND,
-            _ if fields.text(&["metres"]).is_some() => PREMISES_BEYOND,
+            _ if fields.cell("metres").is_some() => PREMISES_BEYOND,
             _ => &["from_name"],
         },
         Some("site") => &["served"],
         Some("town") => &["connected"],
         _ => &[],
     };
-    fields.text(marks).is_some()
+    marks.iter().any(|name| fields.cell(name).is_some())
 }
 
 /// A plan's cabinet or splitter is a point, and no site.
@@ -69,22 +69,22 @@ pub fn is_equipment(fields: &Fields) -> bool {
 
 /// A map of changes has the later plan, and these features of the earlier one.
 pub fn is_dropped(fields: &Fields) -> bool {
-    fields.text(&["change"]).as_deref() == Some("dropped") && is_of_plan(fields)
+    fields.cell("change").as_deref() == Some("dropped") && is_of_plan(fields)
 }
 
 /// Whether it may be a plan's copy of a cable that no plan dug.
 pub fn is_borrowed(fields: &Fields) -> bool {
     is_of_plan(fields)
-        && fields.text(&["status"]).as_deref() != Some("new")
+        && fields.cell("status").as_deref() != Some("new")
         && fields.flag(OWN_TRENCH) != Some(true)
 }
 
 /// Leaves of a plan's feature only what it had from its road or its site, and whether the plan dug it.
 pub fn strip_plan(fields: &mut Fields) {
     if is_of_plan(fields) {
-        fields.set(OWN_TRENCH, (fields.text(&["status"]).as_deref() == Some("new")).then_some(true));
+        fields.set(OWN_TRENCH, (fields.cell("status").as_deref() == Some("new")).then_some(true));
         unused_duct::take(fields);
-        let is_cable = fields.text(&["kind"]).as_deref() == Some("cable");
+        let is_cable = fields.cell("kind").as_deref() == Some("cable");
         // Before 0.4 these could only be its road's or its site's.
         let of_tree: &[_] = match [PREMISES_BEYOND, &["premises"]].map(|mark| fields.text(mark).is_some()) {
             [true, _] => OF_CABLES,
@@ -112,7 +112,8 @@ pub fn strip_plan(fields: &mut Fields) {
                 .chain(&["id", "fid", "change"])
                 .any(|own| own.eq_ignore_ascii_case(name))
         };
-        for (name, value) in fields.clone().iter().filter(|_| is_cable) {
+        let has_roads = is_cable && fields.unparsed().any(|(name, _)| name.starts_with(ROAD_PREFIX));
+        for (name, value) in has_roads.then(|| fields.clone()).iter().flat_map(Fields::iter) {
             // A Shapefile keeps ten letters.
             let name = if name == "road_statu" { "road_status" } else { name };
             name.strip_prefix(ROAD_PREFIX)

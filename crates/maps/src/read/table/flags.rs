@@ -1,8 +1,11 @@
 //! Yes and no, as people write them.
 
+use std::borrow::Cow;
+
 /// A spreadsheet writes these in its user's language, and numbers as their cells are formatted.
 pub fn yes_or_no(text: &str) -> Option<bool> {
-    let text = text.to_lowercase();
+    let is_lower = text.bytes().all(|byte| byte.is_ascii() && !byte.is_ascii_uppercase());
+    let text = if is_lower { Cow::Borrowed(text) } else { text.to_lowercase().into() };
     let is_whole = |(_, decimals): &(&str, &str)| {
         ![0, 3].contains(&decimals.len()) && decimals.bytes().all(|digit| digit == b'0')
     };

@@ -1,11 +1,13 @@
 //! What a planner has noted of the works, on a plan's cables. Each lists the columns that it has from its road, so all others are notes.
 
 use super::words::{CLASS, HIGHWAY};
+use crate::hashing::HashMap;
 use crate::read::gis::{Fields, OF_ROAD, ROAD_PREFIX, is_a_plans_column, is_of_plan, is_same_word};
 use crate::read::kinds::is_about_works;
 use crate::read::sheet::renames::STATUS;
 use crate::read::table::Hints;
 use crate::read::word::{bare, is_blank};
+use std::cell::{LazyCell, RefCell};
 use std::ops::RangeInclusive;
 
 pub(super) const NEW: &str = "new";
@@ -17,19 +19,28 @@ const CUT_BYTES: RangeInclusive<usize> = 9..=10;
 
 /// A plan's sheet has no `kind`.
 pub(super) fn is_planned_by_us(fields: &Fields) -> bool {
-    let has_our_status = fields.text(&[STATUS]).is_some_and(|own| [NEW, "existing"].contains(&&*own));
+    let has_our_status = fields.cell(STATUS).is_some_and(|own| [NEW, "existing"].contains(&&*own));
     is_of_plan(fields) || (has_our_status && fields.text(&["from_name", "premises_beyond"]).is_some())
 }
 
 /// Of a plan's cable.
 pub fn was_there(fields: &Fields) -> bool {
-    fields.text(&[STATUS]).as_deref() == Some("existing")
+    fields.cell(STATUS).as_deref() == Some("existing")
 }
 
 /// Whether a planner may want this heading for a note. A plan leaves it free, so that no note is written over its road's.
 pub fn is_for_notes(name: &str) -> bool {
-    let name = name.trim().to_lowercase();
-    !name.starts_with(ROAD_PREFIX) && is_about_works(&name)
+    /// Each of a plan's cables asks this of its road's few headings.
+    const MOST_KNOWN: usize = 1024;
+    thread_local!(static KNOWN: RefCell<HashMap<String, bool>> = RefCell::default());
+    KNOWN.with_borrow_mut(|known| {
+        known.get(name).copied().unwrap_or_else(|| {
+            let own = name.trim().to_lowercase();
+            let is_for_notes = !own.starts_with(ROAD_PREFIX) && is_about_works(&own);
+            known.extend((known.len() < MOST_KNOWN).then(|| (name.into(), is_for_notes)));
+            is_for_notes
+        })
+    })
 }
 
 /// Whether nothing in this heading suggests a status.
@@ -39,7 +50,11 @@ pub fn is_plain(name: &str) -> bool {
 
 /// The value of [`OF_ROAD`]. It ends in `class`, unless it has been cut short.
 pub fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
-    names.map(|name| name.replace(';', " ") + ";").collect::<String>() + CLASS[0]
+    let mut list = String::with_capacity(64);
+    names.for_each(|name| {
+        list.extend(name.chars().map(|own| if own == ';' { ' ' } else { own }).chain([';']))
+    });
+    list + CLASS[0]
 }
 
 /// `None` for a cable that does not say.
@@ -65,15 +80,22 @@ pub fn is_named(name: &str, hints: &Hints) -> bool {
     hints.columns.all(STATUS).chain(of_built).any(|own| is_same_word(own, name))
 }
 
-/// Each that is filled in and is not the plan's own: a road's, or a planner's.
+/// Each that is filled in and is not the plan's own, with its name in lower case: a road's, or a planner's.
 pub fn others<'a>(fields: &'a Fields, hints: &'a Hints) -> impl Iterator<Item = (String, String)> {
     let is_other = |name: &str| !name.starts_with(ROAD_PREFIX) && !NO_NOTES.split(' ').any(|own| own == name);
-    sayings(fields)
-        .filter(move |(name, _)| !is_a_plans_column(name) && (is_other(name) || is_named(name, hints)))
+    // Most are the plan's own, and need no copy to be made.
+    let all = fields.texts().filter(|(name, _)| !is_a_plans_column(name));
+    let all = all.map(|(name, text)| (name.trim().to_lowercase(), text.trim().to_owned()));
+    all.filter(move |(name, text)| {
+        name != HIGHWAY
+            && !is_blank(text)
+            && !is_a_plans_column(name)
+            && (is_other(name) || is_named(name, hints))
+    })
 }
 
 pub(super) fn notes(fields: &Fields, hints: &Hints) -> Fields {
-    let of_road = listed(fields).unwrap_or_default();
+    let of_road = LazyCell::new(|| listed(fields).unwrap_or_default());
     // One that is there under its own name has not been cut to another.
     let is_roads = |name: &str, own: &String| match fields.get(own) {
         Some(_) => is_same_word(name, own.trim()),
@@ -81,12 +103,4 @@ pub(super) fn notes(fields: &Fields, hints: &Hints) -> Fields {
     };
     let own = others(fields, hints).filter(|(name, _)| !of_road.iter().any(|own| is_roads(name, own)));
     own.fold(Fields::default(), |all, (name, text)| all.with(&name, text))
-}
-
-/// Each attribute that is filled in, with its name in lower case.
-fn sayings(fields: &Fields) -> impl Iterator<Item = (String, String)> {
-    let all = fields
-        .iter()
-        .map(|(name, value)| (name.trim().to_lowercase(), Fields::plain(value).trim().to_owned()));
-    all.filter(|(name, text)| name != HIGHWAY && !is_blank(text))
 }

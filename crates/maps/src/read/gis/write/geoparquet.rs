@@ -1,7 +1,7 @@
 //! Layers as one GeoParquet file.
 
 use super::columns::Columns;
-use super::layer::{Layer, Row};
+use super::layer::{Row, Table};
 use super::types::Type;
 use crate::read::gis::attributes::{Fields, unquoted};
 use crate::read::gis::geometry::Shape;
@@ -26,11 +26,11 @@ pub const WRITER: &str = "gridwise";
 /// The fields of `head` go into its metadata.
 pub fn geoparquet(
     head: &Fields,
-    layers: &[&Layer],
+    layers: &[&dyn Table],
     is_geographic: bool,
     mut out: impl Write,
 ) -> io::Result<()> {
-    let columns = Columns::of_all(&Vec::from_iter(layers.iter().map(|&layer| layer as _)));
+    let columns = Columns::of_all(layers);
     let mut about = json!({"encoding": "WKB", "geometry_types": []});
     if !is_geographic {
         about["crs"] = json!(null);
@@ -43,12 +43,14 @@ pub fn geoparquet(
         .set_key_value_metadata(Some(metadata.map(|(key, value)| KeyValue::new(key.into(), value)).into()));
     let mut file = SerializedFileWriter::new(Vec::new(), schema(&columns)?, properties.build().into())?;
     for layer in layers {
-        for rows in layer.rows.chunks(ROWS_PER_GROUP) {
-            let mut group = file.next_row_group()?;
-            add_rows(&mut group, rows, layer.shape, &columns)?;
-            group.close()?;
-            out.write_all(&std::mem::take(file.inner_mut()))?;
-        }
+        layer.try_each(&mut |slab| {
+            slab.chunks(ROWS_PER_GROUP).try_for_each(|rows| {
+                let mut group = file.next_row_group()?;
+                add_rows(&mut group, rows, layer.outline().shape, &columns)?;
+                group.close()?;
+                out.write_all(&std::mem::take(file.inner_mut()))
+            })
+        })?;
     }
     out.write_all(&file.into_inner()?)
 }

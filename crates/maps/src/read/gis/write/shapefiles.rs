@@ -31,7 +31,7 @@ pub fn shapefiles(layers: &[&Layer], is_geographic: bool, out: impl Write + Seek
     for layer in layers {
         let Some(shape) = layer.shape else {
             archive.start_file(format!("{}.csv", layer.name), options)?;
-            csv(layer, &mut archive)?;
+            csv(*layer, &mut archive)?;
             continue;
         };
         let rows = Vec::from_iter(layer.rows.iter().filter(|row| !row.polyline.is_empty()));

@@ -1,7 +1,7 @@
 //! A layer as CSV, or as a workbook.
 
 use super::columns::Columns;
-use super::layer::Layer;
+use super::layer::{Row, Table};
 use super::types::Type;
 use crate::parallel::in_chunks;
 use crate::read::gis::attributes::unquoted;
@@ -13,7 +13,7 @@ const MOST_ROWS_OF_WORKBOOK: usize = 1 << 20;
 /// A spreadsheet's number holds no more.
 const MOST_DIGITS: usize = 15;
 
-pub fn csv(layer: &Layer, mut out: impl Write) -> io::Result<()> {
+pub fn csv(layer: &dyn Table, mut out: impl Write) -> io::Result<()> {
     fn records(all: impl Iterator<Item = impl Iterator<Item = String>>) -> io::Result<Vec<u8>> {
         let mut text = csv::Writer::from_writer(Vec::new());
         all.map(|cells| cells.map(defuse_formula)).try_for_each(|cells| text.write_record(cells))?;
@@ -21,10 +21,15 @@ pub fn csv(layer: &Layer, mut out: impl Write) -> io::Result<()> {
     }
     let columns = Columns::of(layer);
     out.write_all(&records([columns.headings.iter().cloned()].into_iter())?)?;
-    let cells =
-        |row| columns.cells(row).into_iter().map(|cell| unquoted(&cell.unwrap_or_default()).into_owned());
-    in_chunks(&layer.rows, |rows| records(rows.iter().map(cells)))
-        .try_for_each(|text| out.write_all(&text?))?;
+    let cells = |row: &Row| {
+        Vec::from_iter(
+            columns.cells(row).into_iter().map(|cell| unquoted(&cell.unwrap_or_default()).into_owned()),
+        )
+        .into_iter()
+    };
+    layer.try_each(&mut |rows| {
+        in_chunks(rows, |rows| records(rows.iter().map(cells))).try_for_each(|text| out.write_all(&text?))
+    })?;
     out.flush()
 }
 
@@ -43,21 +48,20 @@ pub(crate) fn defuse_formula(cell: String) -> String {
 }
 
 /// Its text is never run as a formula. A whole number that is too long for a spreadsheet is text too.
-pub fn xlsx(layer: &Layer, mut out: impl Write) -> io::Result<()> {
-    if layer.rows.len() >= MOST_ROWS_OF_WORKBOOK {
-        return Err(io::Error::other(format!(
-            "{} rows are too many for .xlsx; write .csv",
-            layer.rows.len()
-        )));
+pub fn xlsx(layer: &dyn Table, mut out: impl Write) -> io::Result<()> {
+    if layer.count() >= MOST_ROWS_OF_WORKBOOK {
+        return Err(io::Error::other(format!("{} rows are too many for .xlsx; write .csv", layer.count())));
     }
+    let mut rows = Vec::new();
+    layer.each(&mut |some| rows.extend(some.iter().map(|own| Row::plain(own.fields.clone()))));
     let build = || {
         let (columns, mut book) = (Columns::of(layer), Workbook::new());
         // The same plan always gives the same bytes.
         let made = ExcelDateTime::from_ymd(2000, 1, 1)?;
         book.set_properties(&DocProperties::new().set_creation_datetime(&made));
-        let sheet = book.add_worksheet().set_name(layer.name)?.set_freeze_panes(1, 0)?;
+        let sheet = book.add_worksheet().set_name(layer.outline().name)?.set_freeze_panes(1, 0)?;
         sheet.write_row_with_format(0, 0, &columns.headings, &Format::new().set_bold())?;
-        for (row, number) in layer.rows.iter().zip(1..) {
+        for (row, number) in rows.iter().zip(1..) {
             for (json, column) in columns.cells(row).into_iter().zip(0..) {
                 let Some(json) = json else { continue };
                 match (Type::of(&json), json.parse::<f64>()) {

@@ -64,6 +64,10 @@ impl Types {
         other.0.iter().for_each(|(name, &(first, kind))| self.add(name, first, kind));
     }
 
+    pub fn retain(&mut self, keep: impl Fn(&str) -> bool) {
+        self.0.retain(|name, _| keep(name));
+    }
+
     pub fn in_order(self) -> impl Iterator<Item = (String, Type)> {
         let mut all = Vec::from_iter(self.0);
         all.sort_unstable_by_key(|(_, (first, _))| *first);
