@@ -602,6 +602,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A directory that was copied to a new address left a dead machine on the list](a-copied-directory-leaves-a-dead-machine.md) | Fixed |
 | [A copied directory believed that it had missed a machine's revocation](a-copied-disk-took-itself-for-late.md) | Fixed |
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
+| [A country had no tree at its time limit, and then took minutes to end](a-country-at-its-time-limit-had-no-tree.md) | Fixed |
 | [A crash took back a bound that `solve` had shown, and a draft that it had made](a-crash-takes-back-a-shown-bound.md) | Fixed |
 | [A curve misread its flags](a-curve-misread-its-flags.md) | Fixed |
 | [A curve outran its time limit](a-curve-outran-its-time-limit.md) | Fixed |

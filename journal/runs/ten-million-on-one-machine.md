@@ -57,3 +57,7 @@ Regions and cities, with `solve` on the same machine and build:
 
 **Prince Edward Island was slower than on one thread.** Its root counted the moves of all 32 threads against the LP's work, and so did not anneal between 13 and 65 s. 5d36e515 mends that.
 On another idle machine of 32 cores, with three seeds, it then reached 0.1% in 21, 22 and 22 s, and Leipzig in 60, 62 and 63. Lauf at 4 km had 0.044, 0.051 and 0.064% at 30 s, which still misses its target.
+
+## The third run
+
+**The questions,** which need 32 cores and a whole machine's memory: does the whole path work in one go with `--too-far leave`, the GeoPackage and `check`? Do thirty million premises pass every limit? And what do the page and HTTP take?
