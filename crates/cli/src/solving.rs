@@ -96,7 +96,14 @@ pub fn text_with_start(path: &Path, answer: Option<&Opened>) -> Result<Vec<u8>> 
         path.display(),
         api::Upload::too_large()
     );
-    with_start(path, Input::text(path)?, answer)
+    let text = Input::text(path)?;
+    ensure!(
+        maps::Form::of(&text) != maps::Form::Pieces || text.len() <= protocol::MAX_PACKED_BYTES,
+        "{}: on a fleet a file in pieces may be {} GiB at most",
+        path.display(),
+        protocol::MAX_PACKED_BYTES >> 30
+    );
+    with_start(path, text, answer)
 }
 
 /// The tree of `answer` takes the place of any that the file has in front.

@@ -14,12 +14,14 @@ const REQUESTS_PER_LOOK: u32 = 256;
 
 const ITEMS_PER_REPORT: usize = 1 << 14;
 /// Each with the share of a country's import that comes before it.
-const STAGES: [(&str, f64); 7] = [
+const STAGES: [(&str, f64); 9] = [
     ("reading the sites", 0.0),
     ("reading the roads", 0.1),
     ("joining the roads", 0.25),
     ("finding the drops", 0.4),
-    ("pricing the graph", 0.75),
+    ("cutting the roads", 0.68),
+    ("pricing the roads", 0.75),
+    ("pricing the drops", 0.8),
     ("finishing", 0.9),
     ("", 1.0),
 ];
@@ -30,6 +32,8 @@ pub(crate) enum Stage {
     Roads,
     Joining,
     Drops,
+    Cuts,
+    Streets,
     Graph,
     Rules,
 }

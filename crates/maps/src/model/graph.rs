@@ -83,8 +83,10 @@ impl<'a> Graph<'a> {
             Ok((batch.made, counts))
         };
         let mut counts = Vec::with_capacity(used.len());
-        for batch in budget.map_spending(&Vec::from_iter(ways.chunks(ITEMS_PER_BATCH)), of_ways) {
+        let batches = Vec::from_iter(ways.chunks(ITEMS_PER_BATCH));
+        for (number, batch) in budget.map_spending(&batches, of_ways).enumerate() {
             budget.go_on()?;
+            budget.tell(Stage::Streets, number * ITEMS_PER_BATCH, ways.len());
             let (mut made, mut own) = batch?;
             made.edges
                 .iter_mut()

@@ -8,6 +8,7 @@ use super::recipe::{Recipe, edition};
 use super::spare::Spare;
 use super::straights::Straights;
 use super::{insides, openings, parties};
+use crate::budget::Stage;
 use crate::error::quote;
 use crate::parallel::{self, drop_aside};
 use crate::price::ground::Ground;
@@ -67,10 +68,10 @@ impl Survey {
             .zip(&points)
             .for_each(|(own, site)| own.is_in_reach |= site.stays && !own.is_some());
         let served: Vec<_> = points.par_iter().zip(&access).filter(|(_, access)| access.is_some()).collect();
-        let mut vertices = 0..;
-        let vertices =
-            Vec::from_iter(access.iter().map(|own| own.is_some().then(|| vertices.next()).flatten()));
-        let vertices = Vec::from_iter(point_of.iter().map(|&point| vertices[point]));
+        let mut next = 0..;
+        let of_points = Vec::from_iter(access.iter().map(|own| own.is_some().then(|| next.next()).flatten()));
+        let vertices = Vec::from_par_iter(point_of.into_par_iter().map(|point| of_points[point]));
+        drop(of_points);
         if !is_variant {
             check_reached(&sites, &vertices, rules)?;
             let left_out = sites.iter().zip(&vertices).filter(|(_, vertex)| vertex.is_none());
@@ -78,6 +79,7 @@ impl Survey {
         }
 
         streets.drop_index();
+        budget.tell(Stage::Streets, 0, 1);
         let positions = Vec::from_par_iter(
             served.par_iter().map(|(point, _)| point.place.as_ref().map(|place| place.at)),
         );
@@ -116,7 +118,7 @@ impl Survey {
         drop_aside(streets);
         let crossings = graph.add_sites(&served, &nodes, lets_through, budget)?;
         drop(served);
-        drop((nodes, point_of));
+        drop(nodes);
         rayon::join(|| parallel::drop_all(points), || parallel::drop_all(access));
         for (site, vertex) in sites.iter().zip(&vertices) {
             if let Some(detail) = vertex.and_then(|vertex| crossings.get(&vertex)) {

@@ -97,6 +97,7 @@ pub fn find<'a>(
     // Each chunk's taps are gone before the next one's nodes are there.
     for some in all.chunks_mut(SITES_PER_CUT) {
         budget.go_on()?;
+        budget.tell(Stage::Cuts, access.len(), points.len());
         streets.cut_all(&Vec::from_par_iter(
             some.par_iter().flat_map_iter(|taps| taps.drops().chain(taps.rim.iter().copied())),
         ));

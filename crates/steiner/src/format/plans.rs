@@ -53,10 +53,18 @@ pub fn of_vertices(file: &File, bitmap: &[u8]) -> Option<Listed> {
     roots.sort_unstable();
     prizes.par_sort_unstable();
     let group = |ends: [Vertex; 2]| ends.into_iter().find(|&end| is_group[end as usize]);
-    let is_chosen = |edge: &pieces::Edge| edge.ends.iter().all(|&end| is_set(bitmap, end));
+    let is_street = |ends: [Vertex; 2]| group(ends).is_none() && ends.iter().all(|&end| is_set(bitmap, end));
+    let (numbers, mut streets): (Vec<_>, Vec<_>) =
+        those(file, |edge| is_street(edge.ends))?.into_iter().unzip();
+    streets.extend(roots.windows(2).map(|pair| Edge { ends: [pair[0], pair[1]], cost: 0 }));
+    let forest = Forest::of(count, &streets, |_| true);
+    let is_fed =
+        Vec::from_par_iter(forest.roots.par_iter().map(|&own| own == forest.roots[roots[0] as usize]));
 
-    let mut drops =
-        those(file, |edge| is_chosen(edge) && group(edge.ends).is_some_and(|own| is_needed[own as usize]))?;
+    let is_drop = |[a, b]: [Vertex; 2]| {
+        group([a, b]).is_some_and(|own| is_needed[own as usize] && is_fed[(a ^ b ^ own) as usize])
+    };
+    let mut drops = those(file, |edge| is_drop(edge.ends))?;
     drops.par_sort_unstable_by_key(|(number, edge)| (group(edge.ends), edge.cost, *number));
     drops.dedup_by_key(|(_, edge)| group(edge.ends));
     let mut prizes = prizes.into_iter().peekable();
@@ -68,10 +76,7 @@ pub fn of_vertices(file: &File, bitmap: &[u8]) -> Option<Listed> {
     drops.shrink_to_fit();
     drops.iter().flat_map(|(_, edge)| edge.ends).for_each(|end| is_needed[end as usize] = true);
 
-    let streets = those(file, |edge| is_chosen(edge) && group(edge.ends).is_none())?;
-    let (numbers, mut streets): (Vec<_>, Vec<_>) = streets.into_iter().unzip();
-    streets.extend(roots.windows(2).map(|pair| Edge { ends: [pair[0], pair[1]], cost: 0 }));
-    let laid = Forest::of(count, &streets, |_| true).pruned(&streets, |vertex| is_needed[vertex as usize]);
+    let laid = forest.pruned(&streets, |vertex| is_needed[vertex as usize] && is_fed[vertex as usize]);
     let laid = laid.into_iter().filter_map(|own| Some((*numbers.get(own as usize)?, streets[own as usize])));
     drops.extend(laid);
     drops.par_sort_unstable_by_key(|own| own.0);
