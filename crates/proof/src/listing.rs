@@ -129,7 +129,9 @@ impl<N: Number> Listing<N> {
         };
         ensure!(sites.prizes.len() == self.prizes.len(), "a site has two prizes");
         ensure!(sites.roots.is_disjoint(&sites.groups), "a root is a group");
-        let is_group = |end: &Vertex| sites.groups.contains(end);
+        let mut are_groups = vec![false; vertex_count];
+        sites.groups.iter().for_each(|&group| are_groups[group as usize] = true);
+        let is_group = |&end: &Vertex| are_groups[end as usize];
         ensure!(!sites.edges.iter().any(|(ends, _)| ends.iter().all(is_group)), "an edge joins two groups");
         sites.prizes.retain(|site, _| !sites.required.contains(site));
         Ok(sites)
