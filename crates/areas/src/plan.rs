@@ -42,7 +42,7 @@ fn framed(record: &Record) -> Result<Vec<u8>, Failure> {
     frame::encode(record).map_err(|error| Failure(format!("cannot write the certificate: {error}")))
 }
 
-/// What the checker makes of the areas' receipts. `None` if the job is not verified.
+/// What the checker makes of the areas' receipts, with the solver's offset. `None` if the job is not verified.
 pub fn checked_bound(
     instance: &steiner::Instance,
     division: &Division,
@@ -50,7 +50,10 @@ pub fn checked_bound(
     made: &mut FileHashes,
 ) -> Result<Option<Cost>, Failure> {
     let Some(file) = instance.checkers_reading().transpose()? else { return Ok(None) };
-    Ok(Some(Areas::new(&file, division).map_err(rejected)?.lower_bound(receipts, made)))
+    Ok(Some(
+        Areas::new(&file, division).map_err(rejected)?.lower_bound(receipts, made)
+            + search::Instance::offset(instance),
+    ))
 }
 
 fn rejected(why: impl std::fmt::Display) -> Failure {

@@ -30,7 +30,7 @@ impl Chore {
 
 pub struct Showing {
     instance: Arc<steiner::Instance>,
-    /// The checker takes half a minute to read a country. If there is no thread for that, its first use reads it.
+    /// The checker takes many seconds to read a country. If there is no thread for that, its first use reads it.
     reading: Option<JoinHandle<()>>,
     /// In each region, the areas that have shown the most. So the bound never waits for one that has begun again.
     best: Option<Partition>,

@@ -162,11 +162,14 @@ impl<'a> Areas<'a> {
 
     /// A bound on the file's trees, from one on the plans of each area.
     pub(crate) fn add_up(&self, bounds: impl Iterator<Item = Cost>) -> Cost {
-        let sum = bounds.map(u128::from).sum::<u128>().saturating_sub(self.granted);
-        (sum + u128::from(self.whole.offset())).min(MAX_COST.into()) as Cost
+        MAX_COST.min(self.on_plans(bounds) + self.whole.offset())
     }
 
-    /// The same from receipts. An area that has none counts for nothing. On a thread of a pool, it uses that pool.
+    fn on_plans(&self, bounds: impl Iterator<Item = Cost>) -> Cost {
+        bounds.map(u128::from).sum::<u128>().saturating_sub(self.granted).min(MAX_COST.into()) as Cost
+    }
+
+    /// A bound on the file's plans, with no offset, from receipts. An area that has none counts for nothing. On a thread of a pool, it uses that pool.
     pub fn lower_bound(&self, receipts: &[AreaReceipt], made: &mut FileHashes) -> Cost {
         let sound = receipts.iter().filter(|receipt| receipt.check == receipt.checksum());
         let known = FxHashMap::from_iter(sound.map(|receipt| (receipt.file, receipt.bound)));
@@ -181,7 +184,7 @@ impl<'a> Areas<'a> {
             None => self.origins().into_iter().enumerate().map(hashes).collect(),
         };
         made.0 = hashes.iter().copied().collect();
-        self.add_up(hashes.iter().map(|(_, file)| known.get(file).map_or(0, |&it| it)))
+        self.on_plans(hashes.iter().map(|(_, file)| known.get(file).map_or(0, |&it| it)))
     }
 
     /// For each area, all but its members that its file depends on: the whole file, and its roots, charges and bonuses.

@@ -18,7 +18,7 @@ pub struct Instance {
     pub(crate) hash: [u8; 32],
     /// The file as it is written, unless it is plain.
     sites: Option<Sites>,
-    /// A country with a longest route never needs it.
+    /// It is two thirds of the reading, and no bound by areas or with a longest route needs it.
     plain: OnceLock<Plain>,
     /// A longest route, which the graph knows nothing of.
     routes: Option<Arc<Network>>,
@@ -55,9 +55,7 @@ impl Instance {
             let plain = Plain { vertex_count, edges, terminals, ..Plain::default() };
             return Ok(Self { plain: plain.into(), ..instance });
         }
-        let instance = Self { sites: Some(sites), ..instance };
-        instance.routes.is_none().then(|| instance.plain());
-        Ok(instance)
+        Ok(Self { sites: Some(sites), ..instance })
     }
 
     /// Its edges are sorted, lower end first, without loops, and only the cheapest of parallel ones.
@@ -92,7 +90,7 @@ impl Instance {
     }
 
     /// What a tree costs beyond its plan.
-    pub(crate) fn offset(&self) -> Cost {
+    pub fn offset(&self) -> Cost {
         self.plain().offset
     }
 

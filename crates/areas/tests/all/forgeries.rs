@@ -20,7 +20,7 @@ fn bound(file: &proof::Instance, division: &Division, made: &mut FileHashes) -> 
     let receipts = Vec::from_iter((0..areas.count()).map(receipt));
     let bound = areas.lower_bound(&receipts, made);
     assert_eq!(bound, areas.lower_bound(&receipts, &mut FileHashes::default()));
-    bound
+    bound + file.offset()
 }
 
 fn records(certificate: &[u8]) -> Vec<Record> {

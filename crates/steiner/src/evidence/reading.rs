@@ -43,10 +43,10 @@ impl Reading {
         self.file_bytes
     }
 
-    /// Has it read on another thread.
+    /// Has it read on another thread, and its plain graph made.
     pub fn begin(self: &Arc<Self>) {
         let own = self.clone();
-        Later::start(move || drop(own.instance()));
+        Later::start(move || drop(own.instance().map(|read| read.offset())));
     }
 
     /// Fails if it has been read, and refused.
