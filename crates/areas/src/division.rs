@@ -7,7 +7,7 @@ use crate::subtours::{Move, MoveId, Pool, SubtourId, distinct, is_tight};
 use crate::tuning::{MARGIN_IN_EDGES, MOST_MOVES_THROUGH_A_VERTEX};
 use crate::watershed::{Area, Borders, Watershed};
 use crate::window::Scene;
-use crate::{moves, splicing};
+use crate::{moves, splicing, tolls};
 use proof::format::Subtour;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -61,6 +61,17 @@ impl Division {
         let borders =
             self.map.vertices().into_par_iter().filter(|&it| self.watershed.is_on_border(&self.map, it));
         self.stirred.par_extend(borders);
+    }
+
+    /// Gives first prices to the entries that have none.
+    pub fn set_tolls(&mut self) {
+        for subtour in tolls::subtours(&self.map, &self.forest, &self.watershed) {
+            let is_reverse = |other: &Subtour| other.inside == subtour.inside && other.sink != subtour.sink;
+            let others = self.pool.subtours_at(subtour.inside.iter().copied());
+            if others.into_iter().all(|id| is_reverse(self.pool.subtour(id))) {
+                self.set_price(subtour);
+            }
+        }
     }
 
     /// Takes from each area's wishes whatever makes the plan cheaper. A move that leaves cable unfed is spliced first.

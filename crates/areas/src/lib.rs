@@ -35,6 +35,7 @@ mod splicing;
 mod subproblem;
 mod subtours;
 mod task;
+mod tolls;
 mod tuning;
 mod voronoi;
 mod watershed;

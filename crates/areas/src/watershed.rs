@@ -45,6 +45,11 @@ impl Watershed {
         self.areas[self.homes[vertex as usize] as usize]
     }
 
+    /// An idle vertex's next on its shortest way to a laid one.
+    pub fn towards_plan(&self, map: &Map, vertex: Vertex) -> Vertex {
+        self.voronoi.towards_anchor(map, vertex)
+    }
+
     pub fn areas_of_exchanges(&self) -> &[Area] {
         &self.areas
     }
