@@ -53,11 +53,11 @@ impl Presolver {
     /// Takes the engine's best solution, or gives it a better one.
     fn exchange(&mut self, context: &mut dyn Context) {
         let (network, held) = (&self.model.network, context.best());
-        let cheaper = held.as_ref().filter(|held| held.cost < self.best.cost(network));
+        let cost = self.best.cost(network);
+        let cheaper = held.as_ref().filter(|held| held.cost < cost);
         if let Some(other) = cheaper.and_then(|held| Forest::decode(network, &held.bytes)) {
             self.best = other;
-        }
-        if held.is_none_or(|held| self.best.cost(network) < held.cost) {
+        } else if held.is_none_or(|held| cost < held.cost) {
             context.offer(self.best.solution(network));
         }
     }
@@ -150,11 +150,12 @@ impl Presolver {
         } else if matches!(progress, Progress::Working) {
             return Ok(Slice::Paused);
         }
-        if planner.plan.cost(network) <= self.best.cost(network) {
-            self.best = planner.plan.clone();
+        let [cost, held] = crew.run(|| [&planner.plan, &self.best].map(|own| own.cost(network)));
+        if cost <= held {
+            self.best.chosen.clone_from(&planner.plan.chosen);
         }
         let (receipt, (best, outset)) = (planner.receipt, planner.outset.clone());
-        let is_settled = self.relaxed.is_solved && self.best.cost(network) <= self.relaxed.bound;
+        let is_settled = self.relaxed.is_solved && cost.min(held) <= self.relaxed.bound;
         if (is_settled || matches!(progress, Progress::Outgrown)) && !is_stopped {
             self.state = State::Bounding(self.root(SavedLp::at(network, &self.best), receipt));
             return Ok(Slice::Paused);

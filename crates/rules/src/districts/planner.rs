@@ -13,7 +13,7 @@ use crate::crew::Crew;
 use crate::forest::Forest;
 use crate::heuristic::crossover;
 use crate::model::{Model, rejected};
-use crate::network::{NONE, Network};
+use crate::network::NONE;
 use crate::tuning::{CELLS_IN_DISTRICT, MOST_THREAD_LOAD, MOST_UNSAVED_BYTES, SHOWING_PAUSE};
 use proof::routes::{Loan, Tally};
 use rayon::prelude::*;
@@ -77,7 +77,7 @@ impl Planner {
         let mut cell_of = vec![NONE; model.file.graph().vertex_count()];
         network.vertices().for_each(|own| cell_of[network.in_file(own) as usize] = cells.of[own as usize]);
         let (tally, schedule) = (Tally::new(checker, cell_of).map_err(rejected)?, Schedule::new(seed));
-        let outset = outset(network, &plan, &tally, &schedule);
+        let outset = (plan.solution(network), outset(&tally, &schedule));
         let next_showing = Instant::now();
         Ok(Self {
             model,
@@ -117,7 +117,7 @@ impl Planner {
         context: &mut dyn Context,
     ) -> Result<Progress, Failure> {
         let Some(pass) = &self.pass else {
-            self.pass = crew.run(|| self.begin_pass());
+            self.begin(crew.run(|| self.next_pass()));
             return Ok(match self.pass {
                 None => Progress::Outgrown,
                 Some(_) if std::mem::take(&mut self.is_new) => Progress::Marked,
@@ -134,8 +134,7 @@ impl Planner {
         }
         self.collect()?;
         let Some(pass) = self.pass.as_mut().filter(|pass| !pass.open.is_empty()) else {
-            self.show(crew, context)?;
-            crew.run(|| self.end_pass(other));
+            self.end_pass(crew, other, context)?;
             return Ok(Progress::Marked);
         };
         let is_marked = pass.unsaved_bytes > MOST_UNSAVED_BYTES;
@@ -146,14 +145,22 @@ impl Planner {
         Ok(if is_marked { Progress::Marked } else { Progress::Working })
     }
 
-    fn begin_pass(&mut self) -> Option<Pass> {
-        let (network, cells) = (&self.model.network, &self.cells);
+    /// With the schedule that follows it.
+    fn next_pass(&self) -> Option<(Pass, Schedule)> {
+        let (network, cells, mut schedule) = (&self.model.network, &self.cells, self.schedule.clone());
         let survey = Survey::new(network, cells, &self.plan, &self.tally);
-        let (districts, effort) = self.schedule.next(&survey, self.model.district_links)?;
+        let (districts, effort) = schedule.next(&survey, self.model.district_links)?;
         let (load, members) =
             (districts.iter().map(|own| own.load).sum(), members(&districts, cells, &survey.owners));
         let waiting = districts.into_iter().zip(members).rev().collect();
-        Some(Pass { effort, load, waiting, open: Vec::new(), has_news: false, unsaved_bytes: 0 })
+        Some((Pass { effort, load, waiting, open: Vec::new(), has_news: false, unsaved_bytes: 0 }, schedule))
+    }
+
+    fn begin(&mut self, next: Option<(Pass, Schedule)>) {
+        self.pass = next.map(|(pass, schedule)| {
+            self.schedule = schedule;
+            pass
+        });
     }
 
     /// As many as it has threads.
@@ -214,17 +221,30 @@ impl Planner {
         Ok(())
     }
 
-    fn end_pass(&mut self, other: &Forest) {
+    /// Every helper waits meanwhile. So the plan is shown, the outset packed and the next pass drawn side by side.
+    fn end_pass(&mut self, crew: &Crew, other: &Forest, context: &mut dyn Context) -> Result<(), Failure> {
         let network = &self.model.network;
-        if other.cost(network) < self.plan.cost(network) {
-            self.plan = crossover(network, self.plan.clone(), other.clone());
+        let mut solution = crew.run(|| self.plan.solution(network));
+        if crew.run(|| other.cost(network)) < solution.cost {
+            self.plan = crew.run(|| crossover(network, self.plan.clone(), other.clone()));
+            solution = crew.run(|| self.plan.solution(network));
         }
-        (self.pass, self.outset) = (None, outset(network, &self.plan, &self.tally, &self.schedule));
+        self.receipt = self.receipt.or_higher(self.tally.receipt());
+        let (bound, mut next) = (self.receipt.bound_at(self.model.checker()?.root()), None);
+        let prepare =
+            || next = Some(rayon::join(|| self.next_pass(), || outset(&self.tally, &self.schedule)));
+        crew.beside(prepare, || {
+            context.offer(solution.clone());
+            context.raise_bound(bound);
+        });
+        let (pass, outset) = next.expect("a scope passes on its work's panic");
+        self.outset = (solution, outset);
+        self.begin(pass);
+        Ok(())
     }
 }
 
-fn outset(network: &Network, plan: &Forest, tally: &Tally, schedule: &Schedule) -> (Solution, Outset) {
-    let (plan, state) =
-        rayon::join(|| plan.solution(network), || encode(&(schedule, PackedStatement::new(tally.save()))));
-    (plan, Outset { passes: schedule.passes, state, outputs: Vec::new() })
+fn outset(tally: &Tally, schedule: &Schedule) -> Outset {
+    let state = encode(&(schedule, PackedStatement::new(tally.save())));
+    Outset { passes: schedule.passes, state, outputs: Vec::new() }
 }

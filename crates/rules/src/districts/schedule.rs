@@ -25,7 +25,7 @@ pub struct District {
     pub load: usize,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Schedule {
     seed: u64,
     /// That have begun: sweeps, passes, and the passes of this sweep.
