@@ -5,13 +5,14 @@ use crate::layout::Layout;
 use crate::lp::{Lp, Program, Saved, literals};
 use crate::node::{Bounder, Judge, Verdict};
 use crate::tuning::{SAVED_COLUMNS, SEARCH_TRIALS, WINDOW_SHARE, WINDOW_SIZES};
+use linear::Pseudocosts;
 use proof::format::{Record, RingRecord};
 use search::{
     Code, Context, Cost, Decision, Expansion, Failure, Fragment, Place, Problem, Receipt, Solution, Trie,
 };
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 pub struct Tree {
     pub program: Arc<Program>,
@@ -20,6 +21,8 @@ pub struct Tree {
     pub first: Layout,
     pub bound: Cost,
     pub windows: Shared,
+    /// Of all this machine's cursors.
+    pub pseudocosts: Arc<Mutex<Pseudocosts>>,
     pub is_certifying: bool,
 }
 
@@ -42,7 +45,8 @@ impl Problem for Tree {
 
     fn cursor(self: Arc<Self>) -> Box<dyn search::Cursor> {
         let (code, above, receipt, proof, last_work, owed) = Default::default();
-        let bounder = Bounder::new(&self.program, &self.root, self.program.has_trees(), SEARCH_TRIALS);
+        let mut bounder = Bounder::new(&self.program, &self.root, self.program.has_trees(), SEARCH_TRIALS);
+        bounder.pseudocosts = self.pseudocosts.clone();
         Box::new(Cursor { bounder, tree: self, code, above, receipt, proof, last_work, owed })
     }
 }

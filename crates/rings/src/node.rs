@@ -6,10 +6,12 @@ use crate::heuristic;
 use crate::layout::Layout;
 use crate::lp::{Exact, Lp, Program, Saved};
 use crate::tuning::{
-    FRACTIONAL, NEARLY_WHOLE, NODE_ROUNDS, NODE_STALL, NODE_STEPS, ROUNDING_LEVELS, Trials, WHOLE,
+    CATCHING_UP, FRACTIONAL, NEARLY_WHOLE, NODE_ROUNDS, NODE_STALL, NODE_STEPS, ROUNDING_LEVELS, Trials,
+    WHOLE,
 };
 use linear::{Candidate, Pseudocosts, Status};
 use search::{Cost, Decision};
+use std::sync::{Arc, Mutex, PoisonError};
 
 pub enum Verdict {
     Closed,
@@ -36,7 +38,7 @@ pub struct Bounder {
     pub exact: Exact,
     /// Whether nodes begin with first-order steps.
     is_rough: bool,
-    pseudocosts: Pseudocosts,
+    pub pseudocosts: Arc<Mutex<Pseudocosts>>,
     history: History,
     trials: Trials,
 }
@@ -74,17 +76,22 @@ impl Bounder {
         exact.lp.enter(program, code);
         if *is_rough {
             let lp = &mut exact.lp;
-            let is_closed = step(program, lp, seed, judge, stop);
+            let lag =
+                if parent.is_some() { 0 } else { (CATCHING_UP[0] * code.len() as u64).min(CATCHING_UP[1]) };
+            let is_closed = step(program, lp, NODE_ROUNDS.map(|rounds| rounds + lag), seed, judge, stop);
             if !is_closed && stop() {
                 return Verdict::Stopped;
             }
+            let mut pseudocosts = pseudocosts.lock().unwrap_or_else(PoisonError::into_inner);
             if let Some((&last, (value, level))) = code.last().zip(parent) {
                 let split = candidate(program, (last.variable() as usize, value));
                 pseudocosts.learn(split, last.included(), lp.level() - level);
             }
             // If the values are nearly whole the simplex method ends soon, and steps would not.
             let is_nearly_whole = lp.fractional(FRACTIONAL).count() < NEARLY_WHOLE;
-            match pseudocosts.choose(lp.fractional(FRACTIONAL).map(|own| candidate(program, own))) {
+            let chosen = pseudocosts.choose(lp.fractional(FRACTIONAL).map(|own| candidate(program, own)));
+            drop(pseudocosts);
+            match chosen {
                 _ if is_closed => return Verdict::Closed,
                 Some(own) if !is_nearly_whole => {
                     return Verdict::Split(Decision::new(own.column, own.value > 0.5));
@@ -130,8 +137,14 @@ fn candidate(program: &Program, (column, value): (usize, f64)) -> Candidate {
 }
 
 /// Takes rounds of first-order steps, for as long as they may close the node. Returns whether they have.
-fn step(program: &Program, lp: &mut Lp, seed: u64, judge: &mut dyn Judge, stop: Stop) -> bool {
-    let [least, most] = NODE_ROUNDS;
+fn step(
+    program: &Program,
+    lp: &mut Lp,
+    [least, most]: [u64; 2],
+    seed: u64,
+    judge: &mut dyn Judge,
+    stop: Stop,
+) -> bool {
     for round in 0.. {
         if is_closed(program, lp, judge) {
             return true;

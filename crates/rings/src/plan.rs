@@ -22,7 +22,8 @@ impl Plan {
         let (bound, is_certifying) =
             (root.lp.checked(&program), file.settings().assurance == Assurance::Certify);
         let windows = Shared::new(&program, first.clone(), bound);
-        let tree = Tree { program: program.clone(), root, first, bound, windows, is_certifying };
+        let pseudocosts = Arc::default();
+        let tree = Tree { program: program.clone(), root, first, bound, windows, pseudocosts, is_certifying };
         Ok(Self { file, program, parts: [Arc::new(tree)] })
     }
 

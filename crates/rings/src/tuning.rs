@@ -57,6 +57,9 @@ pub const NODE_STALL: (f64, usize) = (0.1, 10);
 pub const ROUNDING_LEVELS: usize = 4;
 /// Rounds of first-order steps at a node: at least, and while it may yet close.
 pub const NODE_ROUNDS: [u64; 2] = [3, 12];
+/// A stolen node begins from the root's LP, and would be split before that has caught up. It gets so many more for each
+/// level of its depth, and at most.
+pub const CATCHING_UP: [u64; 2] = [2, 16];
 /// The steps in each, and their balance.
 pub const NODE_STEPS: (u32, f64) = (150, 0.5);
 /// The LPs of a cursor's ancestors may have so many columns in all.

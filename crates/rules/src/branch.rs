@@ -7,8 +7,8 @@ use crate::lp::Lp;
 use crate::model::Model;
 use crate::splits::{choose, is_whole};
 use crate::tuning::{
-    FIRST_DEBT, NODE_AGES, NODE_HEURISTIC_SHARE, NODE_MOVES, NODE_REST, NODE_ROUNDS, NODE_STEPS, SHARPENING,
-    SNAPSHOT_LINKS, WORK_PER_MOVE,
+    CATCHING_UP, FIRST_DEBT, NODE_AGES, NODE_HEURISTIC_SHARE, NODE_MOVES, NODE_REST, NODE_ROUNDS, NODE_STEPS,
+    SHARPENING, SNAPSHOT_LINKS, WORK_PER_MOVE,
 };
 use linear::{Candidate, Pseudocosts};
 use search::{
@@ -144,10 +144,12 @@ impl search::Cursor for Cursor {
 }
 
 impl Node {
+    /// Its LP gets so many rounds more for its `lag`.
     fn bound(
         &mut self,
         best: Option<&Solution>,
         mut cutoff: Cost,
+        lag: u64,
         stop: &Stop,
         news: &Sender<News>,
     ) -> Result<Expansion, Failure> {
@@ -156,7 +158,8 @@ impl Node {
         let seed = self.code.iter().fold(0, |seed, own| search::mix(seed ^ u64::from(own.variable())));
         self.lp.enter(network, &self.code);
         self.lp.may_weigh = true;
-        let ([least, usual, most], [young, ageing, old], mut is_at_rest) = (NODE_ROUNDS, NODE_AGES, false);
+        let ([least, usual, most], [young, ageing, old], mut is_at_rest) =
+            (NODE_ROUNDS.map(|rounds| rounds + lag), NODE_AGES, false);
         for round in 0.. {
             if self.lp.may_close(cutoff) && self.closes(cutoff)? {
                 return Ok(Expansion::Closed);
@@ -177,7 +180,8 @@ impl Node {
             if is_ripe && round >= if is_whole { most } else { usual * u64::from(is_hopeful) } {
                 return if self.closes(cutoff)? { Ok(Expansion::Closed) } else { self.split() };
             }
-            (self.lp.work, self.lp.age) = (0, (young * ageing.powi(round as i32)).min(old) as u32);
+            (self.lp.work, self.lp.age) =
+                (0, (young * ageing.powi(round.saturating_sub(lag) as i32)).min(old) as u32);
             let added = (round > 0).then(|| self.lp.renew_cuts(network, seed ^ round, stop));
             if added != Some(0) || !self.is_converged(cutoff) || is_ripe {
                 self.lp.step(network, NODE_STEPS, cutoff as f64, stop);
@@ -211,7 +215,8 @@ impl Node {
         news: &Sender<News>,
     ) -> Result<Expansion, Failure> {
         let parent = self.split.take().zip(self.code.last().copied());
-        let expansion = self.bound(best, cutoff, stop, news)?;
+        let lag = if parent.is_some() { 0 } else { (self.code.len() as u64).min(CATCHING_UP) };
+        let expansion = self.bound(best, cutoff, lag, stop, news)?;
         if let Some(((split, level), last)) = parent.filter(|_| !stop.is_set())
             && self.tree.model.network.choice(split.column) == last.variable()
         {

@@ -206,6 +206,8 @@ pub const SHOWING_PAUSE: u32 = 5;
 
 /// Before a split: at least, while the LP might close the node, and while its values are whole.
 pub const NODE_ROUNDS: [u64; 3] = [3, 12, 40];
+/// A stolen node begins from the root's LP. It gets one more for each level of its depth, up to so many.
+pub const CATCHING_UP: u64 = 6;
 pub const NODE_STEPS: u32 = 150;
 /// They take the steps of this age at first, and of so many times that in each round, up to the last figure.
 pub const NODE_AGES: [f64; 3] = [25.0, 2.5, 300.0];
