@@ -6,7 +6,6 @@ use crate::planner::{Limits, Planner};
 use crate::task::run_task;
 use crate::tuning::{
     LEAST_SITES, LEAST_SITES_TO_CLUSTER, MARK_EVERY, MOST_SHARE_OF_ONE_AREA, MOST_TOTAL_COST,
-    REHEARSAL_TIME_PER_SITE,
 };
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use search::tasks::Runner;
@@ -15,13 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use steiner::Technique;
 
-const LIMITS: Limits = Limits {
-    rehearsal_per_site: REHEARSAL_TIME_PER_SITE,
-    most_share: MOST_SHARE_OF_ONE_AREA,
-    mark_every: MARK_EVERY,
-    most_sites: None,
-    haste: 1,
-};
+const LIMITS: Limits =
+    Limits { most_share: MOST_SHARE_OF_ONE_AREA, mark_every: MARK_EVERY, most_sites: None, haste: 1 };
 
 #[derive(Clone)]
 pub struct Divisible {
@@ -46,7 +40,7 @@ impl Divisible {
     }
 
     /// A town is then treated as a country is: its areas merge up to so many sites, they run out of time,
-    /// and bookmarks come between their attempts. A larger one has no first rehearsal.
+    /// and bookmarks come between their attempts.
     pub fn in_miniature(whole: Arc<steiner::Instance>, most_sites: usize) -> Self {
         Self {
             whole,
@@ -56,7 +50,6 @@ impl Divisible {
                 most_sites: Some(most_sites),
                 haste: 100,
                 mark_every: Duration::ZERO,
-                rehearsal_per_site: Duration::from_millis(5),
             },
         }
     }

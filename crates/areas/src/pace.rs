@@ -15,6 +15,7 @@ use std::time::Duration;
 pub struct Pace {
     /// How many rehearsals have ended.
     pub rehearsals: u32,
+    /// How long the first attempts at all areas should take.
     slice: Duration,
     /// Of an area with several exchanges.
     pub most_sites: usize,
@@ -62,11 +63,6 @@ impl Pace {
         let longest = guesses().max().unwrap_or_default().div_f64(gain(threads.min(FIRST_THREADS)));
         let slice = longest.max(guesses().sum::<Duration>() / threads as u32);
         Self { rehearsals: 0, slice: slice.max(LEAST_TIME), most_sites, haste }
-    }
-
-    /// How long the first attempts at all areas should take.
-    pub fn slice(&self) -> Duration {
-        self.slice
     }
 
     /// For the next rehearsal.

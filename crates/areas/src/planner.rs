@@ -49,7 +49,6 @@ pub struct Limits {
     /// The share of the sites above which one area makes dividing useless.
     pub most_share: f64,
     pub mark_every: Duration,
-    pub rehearsal_per_site: Duration,
     /// For tests: the sites of an area with several exchanges, and by how much the areas' time is divided.
     pub most_sites: Option<usize>,
     pub haste: u32,
@@ -86,14 +85,7 @@ impl Planner {
         let mut own =
             Self::new(division, showing, None, Pace::new(&sites, all, most_sites, limits.haste), limits);
         own.born = born;
-        pool.install(|| {
-            // A rehearsal goes at the planner's pace, however many threads wait for it.
-            if own.pace.slice() < limits.rehearsal_per_site * sites.iter().sum::<usize>() as u32 {
-                own.bounding = Some(Bounding::first(&own.division, settings));
-            } else {
-                own.rehearse(own.division.forest.cost() / COST_PER_FIRST_TEMPTATION);
-            }
-        });
+        pool.install(|| own.rehearse(own.division.forest.cost() / COST_PER_FIRST_TEMPTATION));
         Ok(Some(own))
     }
 

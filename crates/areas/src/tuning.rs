@@ -26,8 +26,6 @@ pub const MOST_SITES: [usize; 2] = [60_000, 250_000];
 pub const EASY_SITES: usize = 8000;
 pub const TIME_PER_SITE: [Duration; 2] = [Duration::from_micros(100), Duration::from_micros(300)];
 pub const SKETCH_TIME_PER_SITE: Duration = Duration::from_micros(10);
-/// The planner's own share of the first one, on eight threads.
-pub const REHEARSAL_TIME_PER_SITE: Duration = Duration::from_micros(3);
 pub const LEAST_TIME: Duration = Duration::from_secs(1);
 /// An area's first attempt may take so many times its limit to come within this share of its optimum.
 pub const OVERTIME: u32 = 6;
