@@ -12,7 +12,7 @@ use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::tuning::{
     ZERO_HALF_EXTRA_SLACK, ZERO_HALF_LEAST_VIOLATION, ZERO_HALF_MOST_SLACK, ZERO_HALF_NEGLIGIBLE,
-    ZERO_HALF_PASSES, ZERO_HALF_TWIN_SLACK, ZERO_HALF_VARIANTS,
+    ZERO_HALF_TWIN_SLACK, ZERO_HALF_VARIANTS,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -20,17 +20,17 @@ use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 use std::num::NonZeroU32;
 
-/// Violated cuts that follow from `rows`, and so hold wherever they do. They list about `most_arcs` in all.
+/// Violated cuts that follow from `rows`, and so hold wherever they do. So many `passes` of the elimination
+/// seek them, and they list about `most_arcs` in all.
 pub(super) fn violated_cuts(
     rows: &[&Row],
     (values, pools, evening): (&[f64], &Pools, Option<Evening>),
-    most_arcs: usize,
+    (passes, most_arcs): (usize, usize),
     random: &mut impl Rng,
     effort: &mut Effort,
 ) -> Vec<Row> {
     let (system, rows) = equations(rows, values, pools, effort);
-    let passes = (0..(effort.threads() / 2).clamp(ZERO_HALF_PASSES[0], ZERO_HALF_PASSES[1]))
-        .map(|_| Pcg64Mcg::from_rng(random));
+    let passes = (0..passes).map(|_| Pcg64Mcg::from_rng(random));
     let found = effort.share(passes, |mut random, effort| {
         let mut cuts = vec![];
         let sums = system.odd_sums(&mut random, effort);

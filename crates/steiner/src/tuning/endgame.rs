@@ -18,7 +18,7 @@ pub(crate) const ENDGAME_CLOSED: f64 = 0.85;
 pub(crate) const ENDGAME_SHOWN_LEAVES: f64 = 0.7;
 pub(crate) const ENDGAME_SHOWN_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 15_000 };
 /// It has stalled after so many passes that together leave this share of the gap. The second is for a wide gap,
-/// which whole rounds serve better.
+/// which whole rounds serve better. A city with drops gets twice as many.
 pub(crate) const ENDGAME_MOST_IDLE_PASSES: [u32; 2] = [4, 2];
 pub(crate) const ENDGAME_IDLE_LEAVES: f64 = 0.85;
 /// That count begins again after a merge of two searches, but only so often.
@@ -55,7 +55,8 @@ pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
 /// Its core reaches so many edges beyond those, and one more after each idle pass. Four would join most places.
 pub(crate) const PLACE_HOPS: u32 = 2;
 /// With drops, a place of over twice so many rows is not split. Once its cuts stop paying, it is cut into cells of this size.
-pub(crate) const CELL_MOST_ROWS: usize = if cfg!(test) { 300 } else { 12_000 };
+/// Nor does a search take in other doubt beyond twice so many edges, but for crumbs.
+pub(crate) const CELL_MOST_ROWS: usize = if cfg!(test) { 300 } else { 20_000 };
 /// An arc that agrees with the best tree ties a row to its street by this much, and each tie is misjudged by up to e to this power.
 pub(crate) const CELL_LEAST_TIE: f64 = 0.01;
 pub(crate) const CELL_TIE_NOISE: f32 = 1.0;
@@ -79,6 +80,10 @@ pub(crate) const CASES_MOST_UNRIPE_ROWS_OF_A_REACH: usize = 20_000;
 /// The work of a visit's splits, for each edge of the whole graph and at least. It is about that of the rest of a pass.
 pub(crate) const CASES_WORK_PER_EDGE: u64 = 2000;
 pub(crate) const CASES_LEAST_WORK: u64 = 200_000_000;
+/// With drops it is so many times that, since each visit first has to wake its leaves.
+pub(crate) const STREETS_CASES_WORK_FACTOR: u64 = 3;
+/// There a place's runs get so many times the steps of another's.
+pub(crate) const STREETS_PLACE_STEPS: u64 = 2;
 /// The checker takes no deeper cases, and each leaf holds an LP.
 pub(crate) const CASES_MOST_DEPTH: u32 = 16;
 pub(crate) const CASES_MOST_LEAVES: usize = 64;
@@ -94,6 +99,13 @@ pub(crate) const CASES_MOST_GROWTH: f64 = 0.5;
 pub(crate) const CASES_IDLE_VISITS: u32 = 2;
 /// For one leaf. With more threads than their sides, each LP gets several.
 pub(crate) const CASES_MOST_TRIES_AT_ONCE: usize = 4;
+/// With drops, a leaf screens so many vertices for a split, and up to the second if it has two threads for each.
+pub(crate) const SCREEN_VERTICES: [usize; 2] = [3, 6];
+/// Their scores are products of two shares of the gap, which count as at least the first. The second ends the
+/// screening, and a vertex below the third is not tried again.
+pub(crate) const SCREEN_LEAST_GAIN: f64 = 0.02;
+pub(crate) const SCREEN_GOOD_ENOUGH: f64 = 0.05;
+pub(crate) const SCREEN_TIE: f64 = 0.003;
 /// A visit ends after so many that are not kept.
 pub(crate) const CASES_MOST_FAILURES: u32 = 3;
 /// The fewest rounds for a leaf that has had some before, for a side of a split, and for a new place.
@@ -102,9 +114,10 @@ pub(crate) const CASES_MOST_ROUNDS: u32 = 12;
 /// Between those, they stop after one that leaves this share of the LP's own gap.
 pub(crate) const CASES_ROUND_LEAVES: f64 = 0.85;
 /// With drops, cuts go on paying for a long time. A place is split only after so many rounds that together leave this share.
-pub(crate) const STREETS_CUTTING_PATIENCE: u32 = 5;
+pub(crate) const STREETS_CUTTING_PATIENCE: u32 = 3;
 pub(crate) const STREETS_CUTTING_LEAVES: f64 = 0.94;
 /// They begin again if a new row of the whole is violated by this.
 pub(crate) const CASES_UPSETTING_VIOLATION: f64 = 0.2;
 /// A search's core grows where a leaf differs from the best tree by this.
 pub(crate) const CASES_TOLERANCE: f64 = 0.05;
+pub(crate) const STREETS_CASES_TOLERANCE: f64 = 0.15;

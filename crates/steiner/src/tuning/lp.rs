@@ -214,7 +214,7 @@ pub(crate) const ZERO_HALF_TIGHT_SLACK: f64 = 0.3;
 pub(crate) const ZERO_HALF_POOL_WIDTH: f64 = 0.01;
 /// Two odd arcs are rounded together across at most so many junctions.
 pub(crate) const EVENING_MOST_JUNCTIONS: usize = 8;
-/// The elimination is done this often, each time in another order. The second is for many threads.
+/// The elimination is done this often, each time in another order. The second is for many threads, and for a place with drops.
 pub(crate) const ZERO_HALF_PASSES: [usize; 2] = [3, 8];
 /// An arc this close to 0 or 1 is left out of the elimination.
 pub(crate) const ZERO_HALF_NEGLIGIBLE: f32 = 0.002;

@@ -60,7 +60,9 @@ pub(crate) const SAMPLES_SHARE: f64 = 0.25;
 pub(crate) const SAMPLES_MOST_MISSES: u32 = 3;
 pub(crate) const SAMPLES_MOST_IDLE_LINES: u32 = 3;
 /// Each misjudges a street by a factor of up to e to this power.
-pub(crate) const SAMPLES_NOISE: f64 = 1.0;
+pub(crate) const SAMPLES_NOISE: f64 = 1.3;
+/// And takes the values to be up to so many times as far from the last tree.
+pub(crate) const SAMPLES_MOST_FACTOR: f64 = 6.0;
 
 // ---- finding trees: beside a search
 

@@ -7,7 +7,7 @@ use crate::lp::focus::{Focus, Spell};
 use crate::lp::gradient::Run;
 use crate::tuning::{
     FOCUS_CREEP, FOCUS_CREEPS, FOCUS_FEWEST_ROWS, FOCUS_LEAST_TOLERANCE, FOCUS_RUNS, LP_LATE_STEPS,
-    LP_ROUND_WORK_PER_ARC, ROW_MOST_IDLE_ROUNDS,
+    LP_ROUND_WORK_PER_ARC, ROW_MOST_IDLE_ROUNDS, STREETS_PLACE_STEPS,
 };
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
@@ -134,6 +134,7 @@ impl CutLp {
         // While the LP waits for cuts in a few places, steps on all the others are of no use.
         let is_late = self.has_its_cuts() && !(self.has_focused() && self.wants_zero_half);
         let other_work = (work_of_cuts + passes) * if is_late { LP_LATE_STEPS } else { 1 };
+        let other_work = other_work * if self.is_place && self.has_taps() { STREETS_PLACE_STEPS } else { 1 };
         self.steps.begin(graph, (&self.rows, None), &self.values, self.creep, other_work, effort)
     }
 

@@ -11,7 +11,7 @@ use crate::lp::visits::Visits;
 use crate::lp::{separate, tour, zero_half};
 use crate::tuning::{
     CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, LEAST_CREEP, SPARE_MARGIN, SPARE_SHORTFALLS, SWEEP_LONGEST_HALVED,
-    ZERO_HALF_CREEP, ZERO_HALF_SHARE,
+    ZERO_HALF_CREEP, ZERO_HALF_PASSES, ZERO_HALF_SHARE,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -163,6 +163,9 @@ impl CutLp {
         let rows: Vec<_> = others.chain(&tight).collect();
         let evening =
             chains.map(|chains| Evening { digraph: &self.digraph, chains, values, feeds: self.feeds });
-        zero_half::violated_cuts(&rows, (values, &pools, evening), most_arcs, random, effort)
+        let [fewest, most] = ZERO_HALF_PASSES;
+        let passes =
+            if self.is_place && self.has_taps() { most } else { (effort.threads() / 2).clamp(fewest, most) };
+        zero_half::violated_cuts(&rows, (values, &pools, evening), (passes, most_arcs), random, effort)
     }
 }

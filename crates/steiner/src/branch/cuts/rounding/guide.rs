@@ -5,13 +5,21 @@ use crate::graph::{EdgeId, Graph};
 use crate::heuristic::{self, Tree, shortest_paths};
 use crate::hub::Hub;
 use crate::lp::CutLp;
-use crate::tuning::WORK_PER_VISIT;
+use crate::tuning::{SAMPLES_NOISE, WORK_PER_VISIT};
 
 pub(super) struct Guide<'a> {
     pub relaxation: &'a CutLp,
     pub turn: usize,
-    /// Each street is misjudged by a factor of up to e to this power. A half-used one then counts as more used, by turns.
-    pub noise: f64,
+    pub sample: Option<Sample<'a>>,
+}
+
+/// Values that mix a known tree with others show those best when they are extrapolated, away from that tree.
+#[derive(Clone, Copy)]
+pub(super) struct Sample<'a> {
+    /// For each edge, whether that tree has it.
+    pub known: &'a [bool],
+    /// Each value is taken to be so many times as far from it.
+    pub factor: f64,
 }
 
 impl Guide<'_> {
@@ -23,7 +31,7 @@ impl Guide<'_> {
         effort: &mut Effort,
     ) -> Option<Tree> {
         effort.spend(WORK_PER_VISIT * graph.edges().len() as u64);
-        let Self { relaxation: relaxation @ CutLp { values, digraph, .. }, turn, noise } = *self;
+        let Self { relaxation: relaxation @ CutLp { values, digraph, .. }, turn, sample } = *self;
         let start = graph.terminals()[turn.wrapping_mul(0x9e37_79b1) % graph.terminals().len()];
         let used = |edge: EdgeId| values[2 * origin(edge) as usize] + values[2 * origin(edge) as usize + 1];
         let hub = digraph.with_prizes.as_ref().and_then(|_| Hub::of(graph));
@@ -32,12 +40,11 @@ impl Guide<'_> {
         let feeders = hub.iter().filter(|hub| hub.hangs()).flat_map(|hub| hub.feeders());
         let hanging = feeders.map(|link| link.edge).max_by(|&a, &b| used(a).total_cmp(&used(b)));
         let share = |edge: EdgeId| {
-            let idle = 1.0 - used(edge).min(1.0);
-            let Some(street) = (noise > 0.0).then(|| relaxation.street_of(origin(edge))) else {
-                return 0.01 + idle;
-            };
+            let Some(Sample { known, factor }) = sample else { return 0.01 + (1.0 - used(edge).min(1.0)) };
+            let (known, street) = (f64::from(known[edge as usize]), relaxation.street_of(origin(edge)));
+            let idle = 1.0 - (known + factor * (used(edge) - known)).clamp(0.0, 1.0);
             let draw = (search::mix(u64::from(street) ^ turn as u64) % 1024) as f64 / 512.0 - 1.0;
-            (0.01 + idle.powi(1 << ((turn >> 20) % 4))) * (noise * draw).exp()
+            (0.01 + idle) * (SAMPLES_NOISE * draw).exp()
         };
         let has_leaves = digraph.leaf_count() > 0;
         let tree = shortest_paths::construct(graph, start, |tail, next| {

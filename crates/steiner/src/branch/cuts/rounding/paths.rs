@@ -77,7 +77,7 @@ pub(super) fn follow_values(
     effort: &mut Effort,
 ) -> Option<Tree> {
     let Some(inside) = relaxation.grow_tree(turn, effort) else {
-        return Guide { relaxation, turn, noise: 0.0 }.follow(graph, |edge| edge, effort);
+        return Guide { relaxation, turn, sample: None }.follow(graph, |edge| edge, effort);
     };
     effort.spend(WORK_PER_VISIT * graph.edges().len() as u64);
     Some(heuristic::with_branches_that_pay(graph, Tree::spanning(graph, &inside)?))

@@ -3,13 +3,13 @@
 //! A rounding is wrong in a few places of every hundred, and the next one in others.
 
 use super::dispute::Dispute;
-use super::guide::Guide;
+use super::guide::{Guide, Sample};
 use super::heuristic::Input;
 use crate::effort::Effort;
 use crate::heuristic::fusion::fuse;
 use crate::heuristic::{Tree, gaps};
 use crate::lp::CutLp;
-use crate::tuning::{SAMPLES_MOST_IDLE_LINES, SAMPLES_MOST_MISSES, SAMPLES_NOISE, WORK_PER_VISIT};
+use crate::tuning::{SAMPLES_MOST_FACTOR, SAMPLES_MOST_IDLE_LINES, SAMPLES_MOST_MISSES, WORK_PER_VISIT};
 use search::mix;
 
 /// Each thread draws one, and more until all have done the `work`. `None` unless they beat the `best` tree.
@@ -47,7 +47,7 @@ impl Sampler<'_> {
         while idle_lines < SAMPLES_MOST_IDLE_LINES {
             let (mut line, mut misses, before) = (None::<Tree>, 0, best.cost);
             while misses < SAMPLES_MOST_MISSES {
-                let Some(sample) = self.draw(effort) else { return best };
+                let Some(sample) = self.draw(line.as_ref().unwrap_or(&best), effort) else { return best };
                 let last = line.as_ref().map(|line| line.cost);
                 let fused =
                     line.take().into_iter().fold(sample, |sample, line| fuse(graph, [line, sample], effort));
@@ -66,10 +66,15 @@ impl Sampler<'_> {
         best
     }
 
-    fn draw(&mut self, effort: &mut Effort) -> Option<Tree> {
+    /// One that differs from the `known` tree where the values do.
+    fn draw(&mut self, known: &Tree, effort: &mut Effort) -> Option<Tree> {
         self.seed = mix(self.seed.wrapping_add(1));
         let Dispute { graph, origins, .. } = self.dispute;
-        let guide = Guide { relaxation: self.relaxation, turn: self.seed as usize, noise: SAMPLES_NOISE };
+        let mut has = vec![false; graph.edges().len()];
+        known.edges.iter().for_each(|&edge| has[edge as usize] = true);
+        let factor = 1.0 + (SAMPLES_MOST_FACTOR - 1.0) * (f64::from((self.seed >> 56) as u8) / 256.0).powi(2);
+        let sample = Some(Sample { known: &has, factor });
+        let guide = Guide { relaxation: self.relaxation, turn: self.seed as usize, sample };
         let rough = guide.follow(graph, |edge| origins[edge as usize], effort)?;
         Some(gaps::improve(graph, &rough, effort).unwrap_or(rough))
     }

@@ -71,7 +71,15 @@ impl Deepening {
                 |tip: &Tip| tip.urgency() >= least && tip.gap > goal.much && tip.depth < CASES_MOST_DEPTH;
             open.retain(|leaf| !tip(leaf).is_loose() && is_due(tip(leaf)));
             open.truncate(tries.min(room));
-            if !begin_trials(&mut open, tries, effort) {
+            if open.first().is_some_and(|leaf| tip(leaf).relaxation.has_taps()) {
+                let before = effort.spent();
+                effort.share(&mut open, |leaf, effort| tip_mut(leaf).screen(goal, effort));
+                quota.spend(effort.spent() - before);
+                self.spent += (effort.spent() - before) / (2 * tries) as u64;
+                if tip(open[0]).trials.is_empty() {
+                    return false;
+                }
+            } else if !begin_trials(&mut open, tries, effort) {
                 return false;
             }
         }

@@ -12,6 +12,7 @@ mod paused_tips;
 mod plan;
 mod polish;
 mod quota;
+mod screening;
 mod small;
 mod stakes;
 mod standing;
@@ -27,9 +28,10 @@ use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::lp::exact_dual::ExactDual;
 use crate::tuning::{
-    CASES_LEAST_WORK, CASES_WORK_PER_EDGE, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES,
-    ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE,
-    ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
+    CASES_LEAST_WORK, CASES_WORK_PER_EDGE, CELL_MOST_ROWS, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES,
+    ENDGAME_MOST_IDLE_PASSES, ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL,
+    ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
+    STREETS_CASES_WORK_FACTOR,
 };
 use pass::Pass;
 pub(super) use paused::PausedEndgame;
@@ -121,6 +123,7 @@ impl Endgame {
         let (edges, count) = (self.whole.relaxation.digraph.edge_count() as u64, cores.len().max(1) as f64);
         let little = allowed / (20.0 + 4.0 * count);
         let budget = (CASES_WORK_PER_EDGE * edges).max(CASES_LEAST_WORK);
+        let budget = budget * if self.whole.relaxation.has_taps() { STREETS_CASES_WORK_FACTOR } else { 1 };
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
         Pass::new(cores, Goal { much, little, budget: budget * u64::from(u32::from(!self.is_wide()) + idle) })
     }
@@ -187,10 +190,16 @@ impl Endgame {
         self.whole.relaxation.share_of(self.gap(), self.cost) > ENDGAME_WIDE_GAP
     }
 
+    /// To give up a city's searches costs minutes.
+    fn most_idle_passes(&self) -> u32 {
+        let searched = self.whole.searches.iter().map(|search| search.core.len()).sum::<usize>();
+        let is_city = self.whole.relaxation.has_taps() && searched > CELL_MOST_ROWS;
+        ENDGAME_MOST_IDLE_PASSES[usize::from(self.is_wide())] * if is_city { 2 } else { 1 }
+    }
+
     /// Whether it seems to have closed the root, or has stalled.
     pub fn is_over(&self, dearest: Cost) -> bool {
-        self.gap() < ENDGAME_CLOSED * self.allowed(dearest)
-            || self.idle_passes() >= ENDGAME_MOST_IDLE_PASSES[usize::from(self.is_wide())]
+        self.gap() < ENDGAME_CLOSED * self.allowed(dearest) || self.idle_passes() >= self.most_idle_passes()
     }
 
     /// As [`CutLp::evaluate`], for the LP that it was copied from, which has not changed since.

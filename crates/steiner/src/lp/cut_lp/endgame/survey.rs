@@ -85,10 +85,17 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
                     whole.searches.iter().map(|search| search.cases.excess(&stuck, ledger.aim)).zip(0..);
                 Some(excesses.filter(|it| it.0 > gap.abs() / 2.0).max_by(|a, b| a.0.total_cmp(&b.0))?.1)
             });
-        match home {
+        let has_room = |&home: &u32| {
+            let size = cores[home as usize].edges.len();
+            !whole.relaxation.has_taps()
+                || 10 * edges.len() <= size
+                || size + edges.len() < 2 * CELL_MOST_ROWS
+        };
+        match home.filter(has_room) {
             Some(home) => cores[home as usize].edges.extend(edges),
             None => {
-                let has_stalled = hops > PLACE_HOPS || !whole.searches.is_empty();
+                let has_cell = |search: &Search| 3 * search.core.len() > 2 * CELL_MOST_ROWS;
+                let has_stalled = hops > PLACE_HOPS || whole.searches.iter().any(has_cell);
                 let cells = Cells {
                     ground,
                     ledger,

@@ -98,9 +98,14 @@ impl Tip {
 
     /// The `sides` of this vertex have gained too little. Whatever goes with it is part of the same tie.
     pub fn give_up(&mut self, vertex: Vertex, sides: &[Self; 2]) {
-        let [without, with] = sides.each_ref().map(|side| &side.relaxation);
-        let goes_along = |&other: &Vertex| (with.inflow(other) - without.inflow(other)).abs() > 0.8;
-        self.tried.extend(with.digraph.vertices().filter(goes_along).chain([vertex]));
+        self.tried.extend(Self::going_along(sides).chain([vertex]));
+    }
+
+    /// The vertices that one side has and the other lacks, as of their latest rounds.
+    pub fn going_along(sides: &[Self; 2]) -> impl Iterator<Item = Vertex> {
+        let [without, with] =
+            sides.each_ref().map(|it| it.tightening.as_ref().map_or(&it.relaxation, |it| &it.0));
+        with.digraph.vertices().filter(move |&other| (with.inflow(other) - without.inflow(other)).abs() > 0.8)
     }
 
     /// It stays loose if the `quota` is used up first, which is after one round at the soonest.

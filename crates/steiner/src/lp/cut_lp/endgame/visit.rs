@@ -13,7 +13,7 @@ use crate::lp::place::{Set, for_each_chain};
 use crate::lp::row::Row;
 use crate::tuning::{
     CASES_MOST_UNRIPE_ROWS, CASES_MOST_UNRIPE_ROWS_OF_A_REACH, CASES_TOLERANCE, CELL_MOST_ROWS,
-    ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE,
+    ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE, STREETS_CASES_TOLERANCE,
 };
 use rustc_hash::FxHashMap;
 
@@ -68,8 +68,8 @@ impl Small<'_> {
         let (place, may_split, leaves) = (self.place, self.may_split(goal), tips.leaves());
         let gap = leaves.iter().map(|tip| tip.gap).fold(f64::MIN, f64::max);
         if place.core.gap > goal.much {
-            let (rows, leaves) = (place.rows.len(), leaves.len());
-            tracing::trace!(rows, first = place.core.gap, last = gap, leaves, "place");
+            let (rows, core, leaves) = (place.rows.len(), place.core.edges.len(), leaves.len());
+            tracing::trace!(rows, core, first = place.core.gap, last = gap, leaves, "place");
         }
         let rival = self.differences(&choose_rival(&mut tips, goal.much).relaxation);
         let outcome = match &tips {
@@ -79,7 +79,7 @@ impl Small<'_> {
             Case::Leaf(tip) => self.plain(tip),
             Case::Split(..) => self.with_cases(&tips, gap, goal.little),
         };
-        Outcome { rival: if gap > goal.much { rival } else { vec![] }, ..outcome }
+        Outcome { gap, rival: if gap > goal.much { rival } else { vec![] }, ..outcome }
     }
 
     fn differences(&self, own: &CutLp) -> Vec<(Arc, f64)> {
@@ -218,11 +218,12 @@ impl Small<'_> {
     /// Where the leaves that have much of the `gap` differ from the best tree, or have their terms.
     fn doubt(&self, tips: &Case<Tip>, gap: f64, little: f64) -> Doubt {
         let [mut used, mut turned] = [(); 2].map(|()| self.whole.ground().no_edges());
+        let tolerance = if self.blank.has_taps() { STREETS_CASES_TOLERANCE } else { CASES_TOLERANCE };
         for tip in tips.leaves().into_iter().filter(|tip| tip.gap > little.max(gap / 10.0)) {
             let (ledger, edges) =
                 (tip.relaxation.ledger(), self.names.arcs().step_by(2).map(|arc| arc as u32 / 2));
             for ((own, edge), term) in (0..).zip(edges).zip(ledger.terms()) {
-                if ledger.net_deviation(own) > CASES_TOLERANCE || term > gap / 20.0 {
+                if ledger.net_deviation(own) > tolerance || term > gap / 20.0 {
                     used.insert(edge);
                 } else if ledger.deviation(2 * own) > CASES_TOLERANCE {
                     turned.insert(edge);

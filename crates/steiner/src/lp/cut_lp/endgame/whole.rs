@@ -62,7 +62,7 @@ pub(super) struct Start {
 /// LPs with no rows, whose values are those of a cheap case in places that are still open, and else the best tree's.
 pub struct Rivals {
     pub all: CutLp,
-    /// Only the places with much to gain for their size, if the others would drown them.
+    /// With drops, only the places with much to gain for their size, if the others would drown them.
     pub likeliest: Option<CutLp>,
 }
 
@@ -203,7 +203,8 @@ impl Whole {
             Vec::from_iter(rivals.iter().filter(|it| it.0 >= least).flat_map(|it| it.1.iter().copied()))
         };
         let (all, likeliest) = (from(0.0), from(best / RIVAL_RANGE));
-        let likeliest = (2 * likeliest.len() < all.len()).then(|| self.with_values(&likeliest));
+        let likeliest = (self.relaxation.has_taps() && 2 * likeliest.len() < all.len())
+            .then(|| self.with_values(&likeliest));
         Some(Rivals { all: self.cut_off(&all, effort), likeliest })
     }
 
