@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Times Gridwise, SCIP-Jack and pcst_fast on one map, each on one thread, and prints a line of JSON.
+"""Times Gridwise, SCIP-Jack, pcst_fast and shortest paths on one map, each on one thread, and prints a line of JSON.
 
     scripts/rivals.py GRIDWISE SCIPSTP MAP.stp SECONDS
 
 It needs numpy 1, scipy and pcst_fast. Neither rival has groups with drops, so each gets the map in the nearest form that it reads.
+A SCIPSTP of `-` leaves SCIP-Jack out. The map must be text (`import --format stp`). Only Gridwise and shortest paths heed a longest route.
 """
 
 import json
@@ -33,10 +34,11 @@ class Map:
     prizes: dict[int, float] = field(default_factory=dict)
     groups: set[int] = field(default_factory=set)
     exchanges: list[int] = field(default_factory=list)
+    lengths: dict[Edge, int] = field(default_factory=dict)
 
 
 def read(path: str) -> Map:
-    m = Map()
+    m, lengths = Map(), []
     for line in Path(path).read_text(encoding="utf-8").splitlines():
         match line.split():
             case ["Nodes", n]:
@@ -51,6 +53,9 @@ def read(path: str) -> Map:
                 m.groups.add(int(v))
             case ["RootP", v]:
                 m.exchanges.append(int(v))
+            case ["L", length]:
+                lengths.append(int(length))
+    m.lengths = dict(zip(m.edges, lengths, strict=False))
     # Both rivals take one root, and a simple graph.
     m.edges += [(m.exchanges[0], other, 0.0) for other in m.exchanges[1:]]
     dearest_first = sorted(m.edges, key=lambda edge: -edge[2])
@@ -79,7 +84,8 @@ def gridwise(program: str, path: str, limit: int, folder: str) -> Outcome:
     output, seconds, code = timed([program, "solve", path, "--threads", "1", "--json", "--time-limit", str(limit)], limit, folder)
     answer = json.loads(output or "{}")
     cost = answer.get("cost")
-    return {"proved": answer.get("status") == "optimal", "cost": cost and float(cost), "seconds": seconds, "exit": code}
+    outcome = {"proved": answer.get("status") == "optimal", "cost": cost and float(cost), "lower_bound": answer.get("lower_bound")}
+    return {**outcome, "seconds": seconds, "exit": code}
 
 
 def with_tolls(m: Map, toll: float) -> tuple[Map, float]:
@@ -135,13 +141,36 @@ def heuristic(m: Map) -> Outcome:
     return {"cost": round(float(costs[chosen].sum() + prizes.sum()), 2), "seconds": seconds}
 
 
+def shortest_paths(m: Map) -> Outcome:
+    """Each site takes its cheapest way to an exchange, or with a longest route its shortest, which keeps the rule."""
+    if m.prizes or not m.exchanges:
+        return {}
+    weights = [m.lengths.get(edge, edge[2]) + 1e-9 for edge in m.edges] * 2
+    u, v, costs = (np.array(column) for column in zip(*m.edges, strict=True))
+    tails, heads, costs = np.r_[u, v], np.r_[v, u], np.r_[costs, costs]
+    onward = ~np.isin(tails, list(m.groups))
+    graph = coo_matrix((np.array(weights)[onward], (tails[onward], heads[onward])), shape=(m.vertices + 1,) * 2).tocsr()
+    start = time.process_time()
+    _, parents, _ = dijkstra(graph, indices=m.exchanges, return_predecessors=True, min_only=True)
+    seconds = round(time.process_time() - start, 2)
+    is_used = np.zeros(m.vertices + 1, dtype=bool)
+    is_used[m.exchanges] = True
+    for site in m.required:
+        vertex = site
+        while not is_used[vertex]:
+            is_used[vertex], vertex = True, parents[vertex]
+    return {"cost": round(float(costs[is_used[heads] & (parents[heads] == tails)].sum()), 2), "seconds": seconds}
+
+
 def main() -> None:
     if len(sys.argv) != 5:
         sys.exit(__doc__)
     ours, theirs, path = (str(Path(argument).resolve()) for argument in sys.argv[1:4])
     m, limit = read(path), int(sys.argv[4])
     with tempfile.TemporaryDirectory() as folder:
-        runs = {"gridwise": gridwise(ours, path, limit, folder), "scip_jack": scip_jack(theirs, m, limit, folder), "pcst_fast": heuristic(m)}
+        runs = {"gridwise": gridwise(ours, path, limit, folder), "pcst_fast": heuristic(m), "shortest_paths": shortest_paths(m)}
+        if sys.argv[2] != "-":
+            runs["scip_jack"] = scip_jack(theirs, m, limit, folder)
     print(json.dumps({"map": Path(path).stem, **runs}))
 
 
