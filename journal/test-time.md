@@ -44,7 +44,7 @@ thing to build, and it too waits for the whole build.
 
 At 0.5 the README said "an hour or two". Timed program by program on a loaded machine, compiling took 32 processor minutes, and running took over 70, beside Python's 7.
 Over half of that was in the simulator's own tests, one test of probing, three modules of `maps` and the lab. Those, and the modules of real peers that mostly wait for timeouts, now run only
-in CI and under `scripts/test --all`. So do most of the page's tests. The quicker tier has not been timed on two cores.
+in CI and under `scripts/test --all`. So do most of the page's tests. From a fresh clone of 80ce878d, on two cores of a busy Xeon, the quicker tier passed in **45 minutes**, of which its two builds took 33. It used 85 processor minutes and left 2.4 GB. The crates had already been downloaded.
 
 The tests of `steiner`, `proof` and `search` are one program each, where they were 27. Two of the solver's stay apart, since they measure their process.
 The profile `quick` has no link-time optimisation. CI's critical path turned out to be Python's tests, one after another: 19 of 25 minutes. They now run four files at a time.
@@ -61,7 +61,7 @@ The demo runs for seconds, so little of it needs optimising. The profile `trial`
 | `quick`, the build alone, once | 2,142 | |
 | **`trial`** | **753, 877, 819** | 6.9 to 7.9 s |
 
-With an instance of your own the demo still builds `quick`.
+From a fresh clone, on those two cores of the Xeon, the demo of 596bb23b took **6.0 minutes**, where the aim was 10. With an instance of your own it still builds `quick`.
 
 Those runs also showed that in three of nine, with either release, Kotka was proved before the demo had killed its peer. The script had waited for a lower bound, and a fast machine is done in 0.4 s. It now kills as soon as the job is acknowledged.
 

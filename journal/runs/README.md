@@ -9,6 +9,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [checks-of-0.6](checks-of-0.6.md) | The promises, the old bugs and the fuzzers, and tries to forge the rules for areas, routes and rings |
 | [second-check-of-0.6](second-check-of-0.6.md) | The same with pieces, districts and the new rings, and this round's promises under faults |
 | [third-check-of-0.6](third-check-of-0.6.md) | The same with capacities and tallies, and a country through the loss of a data centre |
+| [older-suites-beside-0.5](older-suites-beside-0.5.md) | Regions and the small suites on one thread, and the five maps that had become slower |
 | [dense-areas-and-a-quarter](dense-areas-and-a-quarter.md) | Dense areas, 100,000 premises and a quarter on 32 cores, before and after fusion |
 | [ten-million-on-one-machine](ten-million-on-one-machine.md) | A country with a longest route, from its files to its plan |
 | [promise-list](promise-list.md) | The 74 promises that those checks cite, and which gives way where they conflict |
@@ -29,7 +30,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [nine-hundred-cores](nine-hundred-cores.md) | Release 0.4 on 112 machines of eight cores, and on nine |
 | [release-0.4-beside-0.3](release-0.4-beside-0.3.md) | The two releases in turn, three times each |
 | [benchmarks-of-0.4](benchmarks-of-0.4.md) | The summary of those runs and the others of 0.4, with the misses |
-| [rivals](rivals.md) | SCIP-Jack and pcst_fast on cities and regions |
+| [rivals](rivals.md) | SCIP-Jack and pcst_fast on cities and regions, and shortest paths and HiGHS beside a country and a longest route |
 | [quarter-of-maps](quarter-of-maps.md) | 39 of 40 real maps on 312 cores, and why the last four take minutes |
 | [full-scale](full-scale.md) | 900 peers on 111 machines, with power cuts and a partition; an earlier run, and two wrong gauges |
 | [three-hundred-cores](three-hundred-cores.md) | 304 real cores on 6,000-town maps, and why one core's rate is hard to know |
