@@ -134,6 +134,7 @@ Read these five first:
 | [areas](areas.md) | A map is divided at the watershed of its exchanges, and why one area for each was slow |
 | [towns-as-areas](towns-as-areas.md) | A town's exchanges share an area, and the areas are solved first |
 | [areas-without-rounds](areas-without-rounds.md) | Each area goes at its own pace, its solver only pauses, and a hard one keeps its border |
+| [prices-at-borders](prices-at-borders.md) | Borders do settle, given a good plan, patience, and first prices from distances |
 | [large-areas](large-areas.md) | The endgame shows its bound, and a dispute that is too hard as a whole is patched window by window |
 | [streets](streets.md) | A town with drops: the LP, its flows and a local search take each street whole |
 | [wide-reaches](wide-reaches.md) | Sites that list their insides are trimmed, and a plan with no exchange is rooted, before all else |
