@@ -25,12 +25,12 @@ So the first never settles because its windows keep finding a better plan, which
 | **A move that closes a cycle is spliced** | The regrets did not add up: 72 were traced, of a loss of 91. Two neighbours each wished to be fed by the other. Once the first had its way, the second's move closed a cycle, and was dropped with every real gain that hung on it | The million's first full bound: 0.029% to 0.013%. It reached 0.002% after 111 s for 167, though the machine was a fifth faster by then |
 | **A rehearsal ends by its gains, or after 48 rounds** | It had ended if six rounds did not halve them, or when its time was up. With revenues they swing between 60 and 250 for a dozen rounds, and only then fall | From 139 to 3 in 29 rounds, where it had stopped above 100 |
 | An area may double after 6 rounds, and grow fourfold after 36. It was fourfold after 6 | Merging is the last resort again | The largest area with revenues has 170,000 sites for 220,000 |
-| **First prices from distances** (`tolls.rs`) | See below | The million's first loss: 14.0 to 5.6, with 276 areas for 219. Its first full bound: 0.011% to 0.007%. It reached 0.004% after 83 s for 100. With revenues and few exchanges, nothing |
+| **First prices from distances** (`entries.rs`) | See below | The million's first loss: 14.0 to 5.6, with 276 areas for 219. Its first full bound: 0.011% to 0.007%. It reached 0.004% after 83 s for 100. With revenues and few exchanges, nothing |
 | Windows get all threads while the loss is four times the areas' own gaps, and a third of the time while their gains are large | Those areas will begin again anyway, and a round waits for its slowest window | The rehearsal with revenues: 31 s for 104, though with 40 rounds for 29. Not timed apart, nor from the first prices |
 | Near a proof, any loss has an area begin again at once, and threads go by work and not by gap | A proof has to pay for that start anyway, and waits for the last cent as for any other | Not timed |
 
 **First prices.** A window has only the streets near its border, and the trunks that lead there. So it misses an entry that pays because a trunk can go five kilometres away, once two streets are laid there too.
-Only the area's whole solve finds that, and then both sides begin again. A capital of 93,000 sites began three times in 200 s, each time for one such entry.
+Only the area's whole solve finds that, and then both sides begin again. A capital of 93,000 sites began three times in 200 s, for such entries of its own or of a neighbour.
 
 But the right price of a lone idle road is known: what it costs to lay it, from the neighbour's plan to the border. The neighbour gains that as a prize at the road's end, so it is indifferent, and the entry costs what a real one would.
 Entries that share a way to the plan share its cost, and each gets four fifths, so that no ties are left. With 95% the first loss was 6.5, and there were more merges.
@@ -48,5 +48,5 @@ Entries that share a way to the plan share its cost, and each gets four fifths, 
 |---|---|
 | Nested subtours round a village, whose prices fall with distance as in a dual ascent | No neighbour could gain by collecting such prizes, which is what keeps a border through idle land swinging. But the checker lists each set's vertices, so their size grows with the square of the radius |
 | Splitting one exchange's tree | Unless it is cut at the dearest edge on its way to the exchange, the prices need a set as large as the part. In a city such edges are rare |
-| Checking the bound beside the planner | It took a quarter of a short rehearsal on a fleet, and takes a twelfth of a long one |
+| Checking the bound beside the planner | It took a quarter of a short rehearsal on a fleet. But while the bound hardly rises, it may take only a thirteenth of the time |
 | A variant that solves only the areas that changed | A receipt is only the solver's word, so one from a file would have to be checked again. Only a fleet that still has the original's outputs could skip that |

@@ -7,7 +7,7 @@ use crate::subtours::{Move, MoveId, Pool, SubtourId, distinct, is_tight};
 use crate::tuning::{MARGIN_IN_EDGES, MOST_MOVES_THROUGH_A_VERTEX};
 use crate::watershed::{Area, Borders, Watershed};
 use crate::window::Scene;
-use crate::{moves, splicing, tolls};
+use crate::{entries, moves, splicing};
 use proof::format::Subtour;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -64,8 +64,8 @@ impl Division {
     }
 
     /// Gives first prices to the entries that have none.
-    pub fn set_tolls(&mut self) {
-        for subtour in tolls::subtours(&self.map, &self.forest, &self.watershed) {
+    pub fn price_entries(&mut self) {
+        for subtour in entries::priced(&self.map, &self.forest, &self.watershed) {
             let is_reverse = |other: &Subtour| other.inside == subtour.inside && other.sink != subtour.sink;
             let others = self.pool.subtours_at(subtour.inside.iter().copied());
             if others.into_iter().all(|id| is_reverse(self.pool.subtour(id))) {

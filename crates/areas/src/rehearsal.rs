@@ -23,7 +23,7 @@ use steiner::{Assurance, Settings};
 pub struct Rehearsal {
     /// Whether the next windows are of the true problem, and so reach across the borders.
     is_joint: bool,
-    sets_tolls: bool,
+    prices_entries: bool,
     /// Where a move may pay, that no wide window has looked at since.
     unseen: Vec<Vertex>,
     /// The last round had wide windows round all of that.
@@ -68,7 +68,7 @@ impl Rehearsal {
     pub fn new(is_joint: bool, terms: Terms) -> Self {
         Self {
             is_joint,
-            sets_tolls: is_joint,
+            prices_entries: is_joint,
             unseen: Vec::new(),
             was_wide: false,
             terms,
@@ -153,8 +153,8 @@ impl Rehearsal {
         let is_relaxed = all.iter().any(|&(_, is_relaxed)| is_relaxed);
         let tempted = division.learn(all);
         // The borders move with the plan, which changes most in these rounds.
-        if self.sets_tolls && (self.temptations.is_empty() && !is_relaxed || self.was_wide) {
-            division.set_tolls();
+        if self.prices_entries && (self.temptations.is_empty() && !is_relaxed || self.was_wide) {
+            division.price_entries();
         }
         self.temptations.extend((is_relaxed || self.was_wide).then_some(tempted));
         division.merge(&Vec::from_iter(lasting.iter().filter_map(|conflict| division.sides(conflict))));

@@ -1,4 +1,4 @@
-//! Every constant that was chosen by measuring. `journal/towns-as-areas.md` and `areas-without-rounds.md` have the figures.
+//! Every constant that was chosen by measuring. `journal/prices-at-borders.md` and the pages before it have the figures.
 
 use search::Cost;
 use std::time::Duration;
@@ -113,8 +113,8 @@ pub const OVERLAP_HOPS: usize = 1;
 /// Merging makes the hardest areas larger, and a conflict leaves little gap. So it waits for so many rehearsals.
 pub const REHEARSALS_BEFORE_MERGES: u32 = 2;
 /// A first price is this share of the way to its entry, of at most so many streets. The whole would leave ties.
-pub const TOLL_PERCENT: Cost = 80;
-pub const LONGEST_TOLLED_WAY: usize = 2000;
+pub const FIRST_PRICE_PERCENT: Cost = 80;
+pub const LONGEST_PRICED_WAY: usize = 2000;
 /// By how many median edges a move should lose, so that one that is much like it loses too.
 pub const MARGIN_IN_EDGES: f64 = 0.5;
 /// So many moves that start from one vertex count as a conflict.
