@@ -1,10 +1,12 @@
 //! A user's file as the engine sees it, and the way from a solution back to the file's own numbers.
 
+pub mod checking;
+mod decimals;
+
 use crate::blueprint::{Blueprint, no_evidence};
-use crate::disjoint_sets::DisjointSets;
 use crate::evidence::{Reading, Text};
 use crate::format::{self, Amount, Costs, LazyModel, Numbering, ParseError, Routes, Scale, Sites, Tolls};
-use crate::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
+use crate::graph::{EdgeId, Graph, Vertex};
 use crate::heuristic::Tree;
 use crate::presolve::Source;
 use crate::{Assurance, Settings, Start, plan, presolve, tiles};
@@ -43,25 +45,7 @@ pub struct Instance {
     shelf: OnceLock<Arc<tiles::Shelf>>,
 }
 
-/// Why a list of edges is not a tree of the stated cost.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum WrongAnswer {
-    #[error("the file has no edge between {from} and {to} that costs {cost}")]
-    NoSuchEdge { from: u32, to: u32, cost: Amount },
-    #[error("the edge between {from} and {to} closes a cycle")]
-    Cycle { from: u32, to: u32 },
-    #[error("vertex {0} is not connected to the rest of the tree")]
-    Disconnected(u32),
-    #[error("vertex {0} is a group, so it has one edge if it is served, and never more")]
-    Group(u32),
-    #[error("the edges cost {actual}, not {stated}")]
-    WrongCost { stated: Amount, actual: Amount },
-}
-
 impl Instance {
-    /// With more, a tree's own cost may not fit in an [`Unrounded`]: 2^61 times 10^58 is just under 2^256.
-    pub const MOST_DROPPED_DECIMALS: u32 = 58;
-
     /// Reads a SteinLib `.stp` file, a PACE `.gr` file or one in pieces, which may come after a [starting tree](format::start).
     pub fn parse(bytes: &[u8], settings: Settings) -> Result<Self, ParseError> {
         Self::parse_without_copy(bytes, settings, None)
@@ -382,58 +366,6 @@ impl Instance {
         self.costs.scale
     }
 
-    /// How many decimals were kept, if any cost had more.
-    pub fn rounded_to(&self) -> Option<u32> {
-        (self.dropped_decimals() > 0).then_some(self.scale().places)
-    }
-
-    /// Each site that is left out adds its own error to a plan's bounds. With the last of these in place of the
-    /// decimals that were asked for, all of them together add less than a tenth of one. Empty if no prize lost a digit.
-    /// After `auto` they are the decimals that a penalty took away.
-    pub fn decimals_for_prizes(&self) -> std::ops::Range<u32> {
-        let places = self.scale().places;
-        let cut = self.sites.prizes.iter().filter(|prize| prize.stated.places() > places).count();
-        match self.settings.rounding {
-            Some(format::Rounding::Decimals(_)) => {
-                self.next_decimals(cut.checked_ilog10().map(|digits| digits + 2))
-            }
-            _ => self.decimals_for_penalties(),
-        }
-    }
-
-    /// Those that the penalties took away. With more decimals, lesser ones may show that were rounded to 0.
-    pub fn decimals_for_penalties(&self) -> std::ops::Range<u32> {
-        self.next_decimals(self.decimals_lost_to_penalties())
-    }
-
-    fn next_decimals(&self, more: Option<u32>) -> std::ops::Range<u32> {
-        let places = self.scale().places;
-        places + 1..(places + more.unwrap_or(0)).min(self.costs.finest.places) + 1
-    }
-
-    /// `auto` rounds until the tolls of every edge and prize fit, as stored jobs need. That may leave a plan no digit at all.
-    fn decimals_lost_to_penalties(&self) -> Option<u32> {
-        /// `auto` leaves about so many unused in any file.
-        const SPARE: u32 = 3;
-        if self.dropped_decimals() == 0 || self.sites.are_plain() {
-            return None;
-        }
-        let model = format::Model::without_penalties(&self.graph, &self.sites)?;
-        let tree = model.fallback()?;
-        let room = (TOO_DEAR / (tree.cost + 1)).checked_ilog10().filter(|&room| room > SPARE)?;
-        // Zeros before a plan's first digit take no room.
-        let own = tree.edges.iter().filter(|&&edge| (edge as usize) < self.graph.edges().len());
-        let own = Vec::from_iter(own.map(|&edge| self.costs.stated(&self.graph, edge)));
-        let at_stake = self.sites.prizes.iter().filter(|prize| prize.cost + model.offset <= tree.cost);
-        let sum: Amount = own.iter().chain(at_stake.map(|prize| &prize.stated)).sum();
-        let zeros = -sum.to_string().parse::<f64>().ok()?.max(f64::MIN_POSITIVE).log10();
-        Some(room + (zeros as u32).saturating_sub(self.scale().places))
-    }
-
-    pub fn dropped_decimals(&self) -> u32 {
-        self.costs.finest.places - self.scale().places
-    }
-
     /// In the file's units, exactly, and valid as a JSON number.
     pub fn format_cost(&self, cost: Cost) -> String {
         self.scale().format(cost)
@@ -442,49 +374,6 @@ impl Instance {
     /// The inverse of [`Instance::format_cost`]. `None` for a number that no tree of this file could cost.
     pub fn parse_cost(&self, text: &str) -> Option<Cost> {
         self.scale().parse(text)
-    }
-
-    /// Checks that the edges are the file's, form one tree that holds every terminal, or several that each hold a root,
-    /// and add up to `cost` with the prizes that they forgo.
-    /// All costs are as they are shown, without [tolls](Tolls).
-    pub fn check(&self, edges: &[StatedEdge], cost: &Amount) -> Result<(), WrongAnswer> {
-        let (mut plan, mut stated) = (Vec::new(), Vec::new());
-        for &(from, to, ref cost) in edges {
-            stated.push((from, to, cost.plus(self.tolls.between(from, to))));
-            let edge = stated.last().and_then(|(.., stated)| self.find_edge(from, to, stated));
-            let ends =
-                edge.and_then(|_| Some([self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?]));
-            plan.push(ends.ok_or_else(|| WrongAnswer::NoSuchEdge { from, to, cost: cost.clone() })?);
-        }
-        self.check_shape(&plan)?;
-        match self.total(&stated).less(self.tolls.total()) {
-            actual if actual == *cost => Ok(()),
-            actual => Err(WrongAnswer::WrongCost { stated: cost.clone(), actual }),
-        }
-    }
-
-    /// Of edges that the graph has.
-    pub fn check_shape(&self, plan: &[[Vertex; 2]]) -> Result<(), WrongAnswer> {
-        let mut sets = DisjointSets::new(self.graph.vertex_count());
-        let mut members = self.graph.terminals().to_vec();
-        let mut degrees = vec![0u32; self.graph.vertex_count()];
-        for &ends in plan {
-            if !sets.join(ends) && self.protected.is_empty() {
-                let [from, to] = ends.map(|end| self.number_of(end));
-                return Err(WrongAnswer::Cycle { from, to });
-            }
-            members.push(ends[0]);
-            ends.iter().for_each(|&end| degrees[end as usize] += 1);
-        }
-        let is_amiss = |&&group: &&Vertex| {
-            !(u32::from(self.graph.is_terminal(group))..=1).contains(&degrees[group as usize])
-        };
-        if let Some(&group) = self.sites.groups.iter().find(is_amiss) {
-            return Err(WrongAnswer::Group(self.number_of(group)));
-        }
-        self.sites.roots.windows(2).for_each(|pair| _ = sets.join([pair[0], pair[1]]));
-        let stray = first_stray(&mut sets, members.into_iter());
-        stray.map_or(Ok(()), |stray| Err(WrongAnswer::Disconnected(self.number_of(stray))))
     }
 
     pub fn settings(&self) -> Settings {
@@ -542,22 +431,6 @@ impl Instance {
                 .clone(),
         }
     }
-
-    /// The first of the file's edges between these two numbers that has this stated cost, and is the shortest.
-    pub fn find_edge(&self, from: u32, to: u32, cost: &Amount) -> Option<EdgeId> {
-        let mut ends = [self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?];
-        ends.sort_by_key(|&end| self.graph.neighbours(end).len());
-        let parallel = self.graph.neighbours(ends[0]).iter().filter(|next| next.vertex == ends[1]);
-        let length = |edge: EdgeId| self.routes.as_ref().map(|routes| routes.lengths[edge as usize]);
-        let alike = parallel.map(|next| next.edge).filter(|&edge| self.stated_cost(edge) == *cost);
-        alike.min_by_key(|&edge| (length(edge), edge))
-    }
-}
-
-/// The first vertex that is not in one set with those before it.
-fn first_stray(sets: &mut DisjointSets, mut vertices: impl Iterator<Item = Vertex>) -> Option<Vertex> {
-    let home = sets.find(vertices.next()?);
-    vertices.find(|&vertex| sets.find(vertex) != home)
 }
 
 impl search::Instance for Instance {
