@@ -463,6 +463,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A million premises with revenues in cents were refused](a-million-revenues-were-refused.md) | Fixed |
 | [A solve under a limit on memory aborted now and then as a thread began](a-new-thread-aborted-a-solve.md) | Fixed |
 | [A peer that booted before its name server exited with the code that no supervisor restarts](a-passing-fault-ended-a-peer-for-good.md) | Fixed |
+| [A peer that once had no threads to spare could never list a tree again](a-peer-lost-its-thread-pool-for-good.md) | Fixed |
 | [A peer never got ready, over an infeasible job whose file was lost](a-peer-owed-a-verdict-that-it-could-not-check.md) | Fixed |
 | [A peer whose limit on data leaves no room for one job's file aborts at every start](a-peer-short-of-memory-aborts-at-every-start.md) | Fixed |
 | [A region that fell into many pieces showed a bound of 0 for minutes](a-piece-waited-and-no-bound-showed.md) | Fixed |

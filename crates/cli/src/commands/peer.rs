@@ -108,6 +108,9 @@ fn serve(args: Args) -> Result<Exit> {
     let flush = args.logging.start();
     let secrets = [&args.fleet, &args.data].into_iter().chain(&args.tls_key).cloned().collect();
     let (memory, threads) = peer::budget_of_a_peer(args.memory, args.threads.count());
+    // Left to its first use, this pool would be lost for good if the machine had no threads to give just then.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.max(1));
+    pool.build_global().map_err(std::io::Error::other)?;
     let ending = peer::run(Options {
         fleet: FleetFile::read(&args.fleet)?,
         secrets,
