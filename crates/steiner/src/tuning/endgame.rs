@@ -84,6 +84,8 @@ pub(crate) const CASES_LEAST_WORK: u64 = 200_000_000;
 pub(crate) const STREETS_CASES_WORK_FACTOR: u64 = 3;
 /// There a place's runs get so many times the steps of another's.
 pub(crate) const STREETS_PLACE_STEPS: u64 = 2;
+/// With a reach a search gets that again for each so many of its leaves.
+pub(crate) const CASES_LEAVES_PER_BUDGET: usize = 2;
 /// The checker takes no deeper cases, and each leaf holds an LP.
 pub(crate) const CASES_MOST_DEPTH: u32 = 16;
 pub(crate) const CASES_MOST_LEAVES: usize = 64;
@@ -113,6 +115,13 @@ pub(crate) const CASES_FEWEST_ROUNDS: [u32; 3] = [2, 3, 4];
 pub(crate) const CASES_MOST_ROUNDS: u32 = 12;
 /// Between those, they stop after one that leaves this share of the LP's own gap.
 pub(crate) const CASES_ROUND_LEAVES: f64 = 0.85;
+/// But only if this share of the gap is the LP's own, and not its bound's lag. The second is for long chains.
+pub(crate) const CASES_OWN_SHARES: [f64; 2] = [0.5, 0.33];
+/// Below this share a leaf with a reach is closing. It then seeks rows in only one round of so many.
+pub(crate) const CLOSING_SHARE: f64 = 0.1;
+pub(crate) const CLOSING_PERIOD: u32 = 3;
+/// The others have as many steps as if that had taken this work.
+pub(crate) const CLOSING_WORK_PER_ENTRY: u64 = 250;
 /// With drops, cuts go on paying for a long time. A place is split only after so many rounds that together leave this share.
 pub(crate) const STREETS_CUTTING_PATIENCE: u32 = 3;
 pub(crate) const STREETS_CUTTING_LEAVES: f64 = 0.94;

@@ -87,6 +87,8 @@ pub(crate) const CHECK_WORK_PER_EDGE: u64 = 400;
 pub(crate) const CHECK_DULL_GAP: f64 = 1e-4;
 /// The checker follows each sink's potential along every arc of the chains that the LP passes over.
 pub(crate) const CHAINS_CHECK_WORK_PER_EDGE: u64 = 1_200;
+/// And it does that again in each leaf of a place's search.
+pub(crate) const CASES_CHECK_WORK_PER_ROW: u64 = 20_000;
 /// On a graph of so many edges a check gets a thread of its own. Tests have small graphs, and must get there too.
 pub(crate) const CHECK_BESIDE_EDGES: usize = if cfg!(debug_assertions) { 100 } else { 10_000 };
 /// The race then waits only for its notes, which take one part in this many of a check.

@@ -18,7 +18,7 @@ use crate::heuristic::Tree;
 use crate::lp::{CutLp, Standing};
 use crate::method::Rest;
 use crate::part::Part;
-use crate::tuning::CHAINS_CHECK_WORK_PER_EDGE;
+use crate::tuning::{CASES_CHECK_WORK_PER_ROW, CHAINS_CHECK_WORK_PER_EDGE};
 use incumbent::Incumbent;
 use search::{Context, Cost, Decision, Expansion};
 use std::cell::RefCell;
@@ -124,9 +124,10 @@ impl Searcher for CutCursor {
     }
 
     fn root_bound_work(&self) -> u64 {
+        let of_leaves =
+            self.search.standing().map_or(0, |it| it.priced_rows() as u64 * CASES_CHECK_WORK_PER_ROW);
         u64::from(self.search.has_long_chains())
-            * CHAINS_CHECK_WORK_PER_EDGE
-            * self.part.graph().edges().len() as u64
+            * (CHAINS_CHECK_WORK_PER_EDGE * self.part.graph().edges().len() as u64 + of_leaves)
     }
 
     fn note_root_bound(&self, notes: &Notes, stop: &dyn Fn() -> bool) {

@@ -9,8 +9,8 @@ use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cases::Case;
 use crate::tuning::{
-    CASES_MOST_DEPTH, CASES_MOST_FAILURES, CASES_MOST_LEAVES, CASES_MOST_TRIES_AT_ONCE, PLACE_WELL_SERVED,
-    STREETS_WELL_SERVED,
+    CASES_LEAVES_PER_BUDGET, CASES_MOST_DEPTH, CASES_MOST_FAILURES, CASES_MOST_LEAVES,
+    CASES_MOST_TRIES_AT_ONCE, PLACE_WELL_SERVED, STREETS_WELL_SERVED,
 };
 
 /// How far a visit has come.
@@ -42,7 +42,8 @@ impl Deepening {
             return tip.is_loose() || !is_served;
         }
         self.has_begun = true;
-        let (room, mut open) = (CASES_MOST_LEAVES.saturating_sub(tips.leaves().len()), vec![]);
+        let count = tips.leaves().len();
+        let (room, mut open) = (CASES_MOST_LEAVES.saturating_sub(count), vec![]);
         gather(tips, goal, &mut open);
         open.sort_by(|a, b| tip(b).urgency().total_cmp(&tip(a).urgency()));
         let has_paused = |tip: &Tip| tip.tightening.is_some() || !tip.trials.is_empty();
@@ -57,10 +58,12 @@ impl Deepening {
             self.earned += (effort.spent() - before) / count as u64;
             return true;
         }
+        // A city's search has all of its gap, and each pass costs it about as much as a split.
+        let further = if worst.relaxation.has_long_chains() { count / CASES_LEAVES_PER_BUDGET } else { 0 };
         let tries = (effort.threads() / 2).max(1);
         if worst.trials.is_empty() {
             if goal.budget == 0
-                || self.spent >= goal.budget + self.earned
+                || self.spent >= goal.budget * (1 + further as u64) + self.earned
                 || self.failures >= CASES_MOST_FAILURES
                 || worst.depth >= CASES_MOST_DEPTH
             {

@@ -111,8 +111,15 @@ impl<'a> Small<'a> {
         let tip = Tip::new(own, decisions.len() as u32);
         let is_as_it_was =
             start.settled_at.is_some_and(|gap| (tip.gap - gap).abs() < gap / 10.0 && tip.guess > gap / 3.0);
-        let state =
-            if is_as_it_was && !is_upset { State::Settled } else { State::Loose(CASES_FEWEST_ROUNDS[0]) };
+        // With a reach each pass brings new rows. The sides of a split will take them in anyway.
+        let may_wait = blank.has_long_chains()
+            && start.settled_at.is_some()
+            && blank.is_worth_a_split([tip.gap, tip.guess]);
+        let state = if is_as_it_was && !is_upset || may_wait {
+            State::Settled
+        } else {
+            State::Loose(CASES_FEWEST_ROUNDS[0])
+        };
         Tip {
             tried: start.tried.iter().map(|&vertex| names.own_vertex(vertex)).collect(),
             state,

@@ -24,6 +24,11 @@ impl Endgame {
 }
 
 impl Standing {
+    /// Those of all its searches' leaves.
+    pub fn priced_rows(&self) -> usize {
+        self.places.iter().flat_map(|place| place.rows()).filter(|row| row.dual > 0.0).count()
+    }
+
     pub fn dual(&self, graph: &Graph, original: &CutLp, dearest: Cost) -> ExactDual {
         let own = (&original.digraph, original.chains.as_deref());
         ExactDual::with_cases(graph, own, &self.rows, &Vec::from_iter(&self.places), dearest)

@@ -4,11 +4,13 @@ use super::quota::Quota;
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cut_lp::CutLp;
+use crate::lp::cut_lp::state::Round;
 use crate::lp::place::for_each_chain;
 use crate::tuning::{
-    CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_ROUNDS, CASES_ROUND_LEAVES, LEAST_CREEP,
-    LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE,
-    STREETS_CUTTING_LEAVES, STREETS_CUTTING_PATIENCE,
+    CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_ROUNDS, CASES_OWN_SHARES, CASES_ROUND_LEAVES,
+    CLOSING_PERIOD, CLOSING_SHARE, CLOSING_WORK_PER_ENTRY, LEAST_CREEP, LP_SMALL_CREEP,
+    PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE, STREETS_CUTTING_LEAVES,
+    STREETS_CUTTING_PATIENCE,
 };
 use rustc_hash::FxHashSet;
 
@@ -93,7 +95,8 @@ impl Tip {
         let gain =
             |side: &Self| if side.gap <= goal.little { 1.0 } else { (self.guess - side.guess) / self.gap };
         let [one, other] = sides.each_ref().map(|side| gain(side).clamp(CASES_LEAST_GAIN / 2.0, 1.0));
-        (one.max(other) > CASES_LEAST_GAIN).then_some(one * other)
+        let both_gain = self.relaxation.has_long_chains() && one.min(other) > CASES_LEAST_GAIN / 2.0;
+        (both_gain || one.max(other) > CASES_LEAST_GAIN).then_some(one * other)
     }
 
     /// The `sides` of this vertex have gained too little. Whatever goes with it is part of the same tie.
@@ -128,6 +131,11 @@ impl Tip {
             let most = (PLACE_SCALED_DUAL_SHARE * scale).min(1.0);
             own.steps.dual_share = own.steps.dual_share.min(most).max(most / PLACE_DUAL_SHARE_RANGE);
             own.wants_zero_half = own.allows_zero_half && before > gap / 10.0;
+            // New rows would only renew the lag of a leaf that is about to close, and long steps its noise.
+            if own.has_long_chains() && before < CLOSING_SHARE * gap && count % CLOSING_PERIOD != 0 {
+                own.round = Round::Separated(CLOSING_WORK_PER_ENTRY * own.size() as u64);
+                own.steps.dual_share /= 2.0;
+            }
             own.improve(effort);
             quota.spend(effort.spent() - spent);
             // A flow that is carried from sink to sink might use one up.
@@ -150,7 +158,7 @@ impl Tip {
             if gains || patience == 1 || count == 0 {
                 rounds.mark = (rounds.count - u32::from(!gains), guess);
             }
-            if rounds.count >= fewest.max(rounds.mark.0 + patience) && guess > least / 2.0 {
+            if rounds.count >= fewest.max(rounds.mark.0 + patience) && own.is_worth_a_split([least, guess]) {
                 break State::Settled;
             }
         };
@@ -159,6 +167,11 @@ impl Tip {
 }
 
 impl CutLp {
+    /// Whether so much of a leaf's `gap` is the LP's own, by the `guess`, that more rounds would not close it.
+    pub(super) fn is_worth_a_split(&self, [gap, guess]: [f64; 2]) -> bool {
+        guess > CASES_OWN_SHARES[usize::from(self.has_long_chains())] * gap
+    }
+
     /// The steps leave alone the chains that are in no row, so each of those goes as far as is cheapest.
     fn move_strays(&mut self) {
         let mut is_held = vec![false; self.values.len()];
