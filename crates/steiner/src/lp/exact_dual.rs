@@ -4,7 +4,7 @@ use super::cases::{Case, Cases, Leaf};
 use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::place::begun_by;
-use super::row::{Kind, Row};
+use super::row::{Kind, Row, charge};
 use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
@@ -144,12 +144,10 @@ impl Account<'_> {
     }
 
     fn charge(&mut self, rows: &[Row], multipliers: &[u64]) {
-        for (row, &multiplier) in rows.iter().zip(multipliers).filter(|pair| *pair.1 > 0) {
-            let multiplier = i128::from(multiplier);
-            self.bound += multiplier * i128::from(row.least());
-            row.plus().iter().for_each(|&arc| self.left[arc as usize] -= multiplier);
-            row.minus().iter().for_each(|&arc| self.left[arc as usize] += multiplier);
-        }
+        let price = |index: usize| i128::from(multipliers[index]);
+        self.bound +=
+            (0..).zip(rows).map(|(index, row)| price(index) * i128::from(row.least())).sum::<i128>();
+        charge(rows, price, &mut self.left);
     }
 
     /// Charges what the cheapest way into the vertex has left, unless that is nothing.

@@ -3,9 +3,13 @@
 
 use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
+use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{PLAIN_JUNCTION_MOST_WAYS, ZERO_HALF_NEGLIGIBLE, ZERO_HALF_TIGHT_SLACK};
+use crate::tuning::{
+    PLAIN_JUNCTION_MOST_WAYS, ROWS_MOST_THREADS, ROWS_PER_THREAD, ZERO_HALF_NEGLIGIBLE, ZERO_HALF_TIGHT_SLACK,
+};
 use search::{Cost, mix};
+use std::ops::{AddAssign, SubAssign};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Kind {
@@ -143,11 +147,43 @@ impl Row {
 /// Each arc's cost, less what the rows' duals take from it.
 pub(super) fn reduced_costs(costs: &[Cost], rows: &[Row]) -> Vec<f64> {
     let mut reduced: Vec<f64> = costs.iter().flat_map(|&cost| [cost as f64; 2]).collect();
-    for row in rows.iter().filter(|row| row.dual > 0.0) {
-        row.plus().iter().for_each(|&arc| reduced[arc as usize] -= row.dual);
-        row.minus().iter().for_each(|&arc| reduced[arc as usize] += row.dual);
-    }
+    charge(rows, |index| rows[index].dual, &mut reduced);
     reduced
+}
+
+/// Takes each row's `price` from what is `left` of its arcs' costs.
+pub(super) fn charge<T>(rows: &[Row], price: impl Fn(usize) -> T + Sync, left: &mut [T])
+where
+    T: Copy + Default + PartialOrd + AddAssign + SubAssign + Send + Sync,
+{
+    let charge = |rows: &[Row], first: usize, left: &mut [T]| {
+        for (row, price) in rows.iter().zip((first..).map(&price)).filter(|it| it.1 > T::default()) {
+            row.plus().iter().for_each(|&arc| left[arc as usize] -= price);
+            row.minus().iter().for_each(|&arc| left[arc as usize] += price);
+        }
+    };
+    let effort = &mut for_a_pass(rows);
+    if effort.threads() == 1 {
+        return charge(rows, 0, left);
+    }
+    let stretch = effort.stretch(rows.len());
+    let parts = effort.share(rows.chunks(stretch).enumerate(), |(index, rows), _| {
+        let mut part = vec![T::default(); left.len()];
+        charge(rows, index * stretch, &mut part);
+        part
+    });
+    let stretch = effort.stretch(left.len());
+    effort.share(left.chunks_mut(stretch).enumerate(), |(index, left), _| {
+        for part in &parts {
+            left.iter_mut().zip(&part[index * stretch..]).for_each(|(left, &part)| *left += part);
+        }
+    });
+}
+
+/// With as many threads as one pass over these rows is worth.
+pub(super) fn for_a_pass(rows: &[Row]) -> Effort<'static> {
+    let most = (rows.len() / ROWS_PER_THREAD).clamp(1, ROWS_MOST_THREADS);
+    Effort::new(u64::MAX, &|| false).on_threads(crate::share::threads().min(most))
 }
 
 /// The rows about single vertices in use that `values` violates by more than `margin`, which may be negative.

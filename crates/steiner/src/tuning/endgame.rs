@@ -9,7 +9,7 @@ pub(crate) const ENDGAME_REGION_SHORTFALL: f64 = 6e-4;
 /// Above this share of the cost, it begins only once whole rounds have stopped paying. Only they find the cuts round towns.
 pub(crate) const ENDGAME_NARROW_GAP: f64 = 0.0005;
 /// A city with a reach is one place, whose rounds find all cuts, and pass over far fewer points.
-pub(crate) const ENDGAME_CITY_GAP: f64 = 0.003;
+pub(crate) const ENDGAME_CITY_GAP: f64 = 0.001;
 /// A pass leaves alone the smallest terms of the gap, up to this share.
 pub(crate) const ENDGAME_SKIPPED_SHARE: f64 = 0.02;
 /// Of the gap that closes a root. The rest is for rounding.
@@ -75,8 +75,8 @@ pub(crate) const PLACE_SCALED_DUAL_SHARE: f64 = 3.0;
 pub(crate) const PLACE_SCALED_CREEP: f64 = 1e-3;
 /// A larger place is split only once a better tree has been sought there in vain.
 pub(crate) const CASES_MOST_UNRIPE_ROWS: usize = 2000;
-/// With a reach that search costs as much as a split.
-pub(crate) const CASES_MOST_UNRIPE_ROWS_OF_A_REACH: usize = 20_000;
+/// With a reach that search costs as much as a split, and on a mesh each round of sweeps has had one.
+pub(crate) const CASES_MOST_ROWS_SPLIT_AT_ONCE: usize = 20_000;
 /// The work of a visit's splits, for each edge of the whole graph and at least. It is about that of the rest of a pass.
 pub(crate) const CASES_WORK_PER_EDGE: u64 = 2000;
 pub(crate) const CASES_LEAST_WORK: u64 = 200_000_000;

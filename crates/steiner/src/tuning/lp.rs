@@ -37,6 +37,9 @@ pub(crate) const LP_DECIDED_IDLE_SHARES: [f64; 2] = [0.35, 0.7];
 pub(crate) const LP_TAILING_SHARE: f64 = 0.4;
 /// A round has work for one thread for each so many edges.
 pub(crate) const LP_EDGES_PER_THREAD: usize = 400;
+/// One pass over the rows has a thread for each so many, up to this number. Each may need an array of all arcs.
+pub(crate) const ROWS_PER_THREAD: usize = if cfg!(test) { 500 } else { 40_000 };
+pub(crate) const ROWS_MOST_THREADS: usize = 4;
 /// The LP has settled once so many rounds have moved its saddle value by less than such a share of the gap.
 pub(crate) const LP_SETTLING_ROUNDS: usize = 2;
 pub(crate) const LP_SETTLING_SHARE: f64 = 0.03;

@@ -17,6 +17,8 @@ pub(crate) const SWEEP_CREEP_FACTOR: f64 = 0.78;
 pub(crate) const SWEEP_LAST_CREEP: f64 = 2e-6;
 /// Sweeps give way to the endgame once the gap is this share of the usual cost of an arc.
 pub(crate) const SWEEP_ENDGAME_GAP: f64 = 0.3;
+/// Or after a round that has left this share of its gap, which then lies in a few hard places.
+pub(crate) const SWEEP_STALLED_SHARE: f64 = 0.75;
 /// Or once they have run out, if this share of the edges is left.
 pub(crate) const SWEEP_ENDGAME_EDGE_SHARE: f64 = 0.5;
 /// Below this, a round ends with a supple run, and the next begins with zero-half cuts.

@@ -43,8 +43,13 @@ impl Convergence {
 
     /// Whether the last round left much of the gap, as it does once only hard places are left.
     pub fn is_tailing(&self, dearest: Cost) -> bool {
+        self.has_left(LP_TAILING_SHARE, dearest)
+    }
+
+    /// Whether the last round left this `share` of the gap.
+    pub fn has_left(&self, share: f64, dearest: Cost) -> bool {
         span(&self.best_bounds, 1)
-            .is_some_and(|(then, now)| dearest as f64 - now > LP_TAILING_SHARE * (dearest as f64 - then))
+            .is_some_and(|(then, now)| dearest as f64 - now > share * (dearest as f64 - then))
     }
 
     /// Whether the bound has stopped gaining on `dearest`, the most that a wanted tree may cost.

@@ -29,12 +29,17 @@ pub struct CutCursor {
     part: Arc<Part>,
     search: BranchAndCut,
     work: u64,
+    read: Read,
 }
+
+/// The last solution that was read as a tree. That takes a spanning tree of the whole graph.
+type Read = RefCell<Option<(Vec<u8>, Tree)>>;
 
 /// The context is shared with the poll for interruptions.
 struct Held<'a, 'b> {
     part: &'a Part,
     context: &'a RefCell<&'b mut dyn Context>,
+    read: &'a Read,
 }
 
 impl Incumbent for Held<'_, '_> {
@@ -48,7 +53,10 @@ impl Incumbent for Held<'_, '_> {
             .borrow()
             .best()
             .map_or_else(|| self.part.first.bytes.clone(), |best| best.bytes.clone());
-        Tree::new(self.part.graph(), self.part.edges_of(&bytes))
+        let mut read = self.read.borrow_mut();
+        read.take_if(|read| read.0 != bytes);
+        let tree = || Tree::new(self.part.graph(), self.part.edges_of(&bytes));
+        read.get_or_insert_with(|| (bytes.clone(), tree())).1.clone()
     }
 
     fn offer(&mut self, tree: Tree) {
@@ -64,7 +72,7 @@ impl Incumbent for Held<'_, '_> {
 
 impl CutCursor {
     pub fn new(part: Arc<Part>, notes: Notes) -> Self {
-        Self { search: BranchAndCut::new(&part, notes), part, work: 0 }
+        Self { search: BranchAndCut::new(&part, notes), part, work: 0, read: Read::default() }
     }
 }
 
@@ -84,8 +92,8 @@ impl Searcher for CutCursor {
         let context = RefCell::new(context);
         let interrupted = || context.borrow().interrupted();
         let effort = &mut Effort::new(until.saturating_sub(self.work), &interrupted);
-        let expansion =
-            self.search.expand(self.part.graph(), &mut Held { part: &self.part, context: &context }, effort);
+        let held = &mut Held { part: &self.part, context: &context, read: &self.read };
+        let expansion = self.search.expand(self.part.graph(), held, effort);
         self.work += effort.spent();
         expansion.or(interrupted().then_some(Expansion::Interrupted))
     }

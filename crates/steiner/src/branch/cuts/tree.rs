@@ -21,7 +21,7 @@ use crate::part::{Part, Size};
 use crate::tuning::{
     ENDGAME_AGAIN, ENDGAME_CITY_GAP, ENDGAME_FEWEST_EDGES, ENDGAME_MOST_UNPAUSED_WORK, ENDGAME_NARROW_GAP,
     ENDGAME_PAUSE_FRACTION, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN,
-    LP_WARM_ROUNDS, REACH_REGION_SIZE, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
+    LP_WARM_ROUNDS, REACH_REGION_SIZE, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE, SWEEP_STALLED_SHARE,
 };
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -309,7 +309,9 @@ impl BranchAndCut {
         let is_city = relaxation.has_long_chains() && relaxation.size() <= REACH_REGION_SIZE;
         let narrow = if is_city { ENDGAME_CITY_GAP } else { ENDGAME_NARROW_GAP };
         let is_due = is_settled || relaxation.share_of(gap, dearest) < narrow;
-        if awaits_endgame && is_due && relaxation.is_ready_for_endgame() || must_not_split && is_stuck {
+        let is_ready = relaxation.is_ready_for_endgame()
+            || relaxation.is_well_swept() && convergence.has_left(SWEEP_STALLED_SHARE, dearest);
+        if awaits_endgame && is_due && is_ready || must_not_split && is_stuck {
             (node.gap_at_endgame, node.endgame) = (gap, Some(Passes::new(Endgame::new(relaxation))));
             return ControlFlow::Continue(());
         }

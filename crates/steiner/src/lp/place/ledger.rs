@@ -5,7 +5,7 @@
 
 use crate::lp::chains::Chains;
 use crate::lp::digraph::Arc;
-use crate::lp::row::Row;
+use crate::lp::row::{Row, for_a_pass};
 
 pub(in crate::lp) struct Ledger<'a> {
     pub chains: Option<&'a Chains>,
@@ -49,7 +49,7 @@ impl Ledger<'_> {
         let mut terms = vec![0.0; self.aim.len() / 2];
         for_each_chain(self.chains, self.aim.len(), |chain| terms[chain[0] as usize / 2] += self.term(chain));
         let blame = |&&arc: &&Arc| (self.deviation(arc).to_bits(), self.aim[arc as usize]);
-        for (row, term) in self.priced().filter(|pair| pair.1 != 0.0) {
+        for (row, term) in self.priced() {
             row.arcs().iter().max_by_key(blame).inspect(|&&arc| terms[arc as usize / 2] += term);
         }
         terms
@@ -96,10 +96,15 @@ impl Ledger<'_> {
         })
     }
 
+    /// The rows that have a term, each with that.
     fn priced(&self) -> impl Iterator<Item = (&Row, f64)> {
         let count = |arcs: &[Arc]| arcs.iter().filter(|&&arc| self.aim[arc as usize]).count() as i32;
-        let term =
-            move |row: &Row| row.dual * f64::from(count(row.plus()) - count(row.minus()) - row.least());
-        self.rows.iter().filter(|row| row.dual > 0.0).map(move |row| (row, term(row)))
+        let term = |row: &Row| row.dual * f64::from(count(row.plus()) - count(row.minus()) - row.least());
+        let effort = &mut for_a_pass(self.rows);
+        let parts = effort.share(self.rows.chunks(effort.stretch(self.rows.len())), |rows, _| {
+            let terms = rows.iter().filter(|row| row.dual > 0.0).map(|row| (row, term(row)));
+            Vec::from_iter(terms.filter(|it| it.1 != 0.0))
+        });
+        parts.into_iter().flatten()
     }
 }

@@ -108,7 +108,10 @@ impl Heuristic for Support {
             left = left.saturating_sub(work);
             let gain = best.cost.saturating_sub(held.tree().cost);
             tracing::trace!(radius, edges = dispute.graph.edges().len(), work, gain, "support");
-            if left <= 2 * work || radius > 0 && gain == 0 || effort.interrupted() {
+            // A mesh's round costs dozens of these, and one step wider often holds what the first has missed.
+            if radius == 0 && relaxation.is_sweeping() && !effort.interrupted() {
+                left = left.max(work);
+            } else if left <= 2 * work || radius > 0 && gain == 0 || effort.interrupted() {
                 break;
             }
         }

@@ -14,7 +14,7 @@ use crate::lp::chains::Chains;
 use crate::lp::gradient::Steps;
 use crate::lp::mesh::MeshLp;
 use crate::lp::row::at_plain_junctions;
-use crate::share::{Background, lock};
+use crate::share::{Background, discard, lock};
 use crate::tuning::{
     LEAST_DUAL_SHARE, MESH_BYTES_PER_EDGE, SWEEP_CREEP_FACTOR, SWEEP_ENDGAME_EDGE_SHARE, SWEEP_ENDGAME_GAP,
     SWEEP_FIRST_CREEP, SWEEP_FLOW_LEEWAY, SWEEP_FLOW_WIDENING, SWEEP_LAST_CREEP, SWEEP_LATE_CREEP,
@@ -183,7 +183,8 @@ impl CutLp {
         } else {
             sweeping.mesh = Some(mesh);
         }
-        (self.sweeping, self.rows, self.values) = (Some(sweeping), rows, values);
+        (self.sweeping, self.values) = (Some(sweeping), values);
+        discard(std::mem::replace(&mut self.rows, rows));
         // Each round leaves other reduced costs, which rule out other arcs at the same gap.
         self.last_gap = f64::INFINITY;
         (self.rounds, self.saddle_value, self.round) = (self.rounds + 1, self.lagrangian(effort), Round::Due);
