@@ -6,8 +6,8 @@
 
 use crate::effort::Effort;
 use crate::tuning::{
-    PARITY_BIT_VALUE, PARITY_LEAST_ELIMINATED, PARITY_LONGEST_SUM, PARITY_MOST_USES, PARITY_MOST_VALUE,
-    PARITY_NOISE, PARITY_SKETCH_WORDS,
+    PARITY_BIT_VALUE, PARITY_LEAST_ELIMINATED, PARITY_LONGEST_SUMS, PARITY_MOST_USES, PARITY_MOST_VALUE,
+    PARITY_NOISES, PARITY_SKETCH_WORDS,
 };
 use rand::Rng;
 use search::mix;
@@ -42,6 +42,8 @@ struct Sum {
 
 #[derive(Default)]
 pub struct System {
+    /// Its sums are then shorter, and its order far more random.
+    pub has_chains: bool,
     /// Of the large variables.
     values: Vec<f32>,
     small_count: u64,
@@ -121,15 +123,17 @@ impl System {
     }
 
     fn in_random_order(&self, random: &mut impl Rng) -> Elimination {
+        let noise = PARITY_NOISES[usize::from(self.has_chains)];
         // Positive floats are in the order of their bits.
         let key = |(index, value): (u64, &f32)| {
-            u64::from(!(value * random.random_range(1.0..PARITY_NOISE)).to_bits()) << 32 | index
+            u64::from(!(value * random.random_range(1.0..noise)).to_bits()) << 32 | index
         };
         let mut order: Vec<u64> = (0..).zip(&self.values).map(key).collect();
         order.sort_unstable();
         let mut numbers = vec![0; order.len()];
         (0..).zip(&order).for_each(|(number, &key)| numbers[key as u32 as usize] = number);
         let system = System {
+            has_chains: self.has_chains,
             values: order.iter().map(|&key| self.values[key as u32 as usize]).collect(),
             sums: Vec::with_capacity(4 * self.sums.len()),
             lists: Vec::with_capacity(8 * self.lists.len()),
@@ -190,16 +194,15 @@ impl System {
 impl Elimination {
     /// Adds the sum whose large variables are listed from `start` on.
     fn add(&mut self, start: u32, small: Sketch, is_odd: bool, parts: [u32; 2]) {
-        let System { values, sums, lists, .. } = &mut self.system;
+        let System { values, sums, lists, has_chains, .. } = &mut self.system;
+        let longest = PARITY_LONGEST_SUMS[usize::from(*has_chains)];
         let (large, bits, index) = (&lists[start as usize..], small.bits(), sums.len() as u32);
         let value = large.iter().map(|&variable| values[variable as usize]).sum::<f32>()
             + PARITY_BIT_VALUE * bits as f32;
         let mut next = NONE;
         if is_odd && value < PARITY_MOST_VALUE {
             self.wanted.push(index);
-        } else if let Some(&first) =
-            large.first().filter(|_| large.len() + bits as usize <= PARITY_LONGEST_SUM)
-        {
+        } else if let Some(&first) = large.first().filter(|_| large.len() + bits as usize <= longest) {
             next = std::mem::replace(&mut self.firsts[first as usize], index);
         } else if parts[0] != NONE {
             return lists.truncate(start as usize);

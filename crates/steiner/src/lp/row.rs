@@ -6,7 +6,8 @@ use super::digraph::{Arc, Digraph};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::tuning::{
-    PLAIN_JUNCTION_MOST_WAYS, ROWS_MOST_THREADS, ROWS_PER_THREAD, ZERO_HALF_NEGLIGIBLE, ZERO_HALF_TIGHT_SLACK,
+    PLAIN_JUNCTION_MOST_WAYS, ROWS_MOST_THREADS, ROWS_PER_THREAD, ZERO_HALF_NEGLIGIBLE,
+    ZERO_HALF_PLAIN_TIGHT_SLACK, ZERO_HALF_TIGHT_SLACK,
 };
 use search::{Cost, mix};
 use std::ops::{AddAssign, SubAssign};
@@ -206,11 +207,12 @@ pub(super) fn tight_at_vertices(
 ) -> Vec<Row> {
     let is_fractional =
         |arc: Arc| values[arc as usize].min(1.0 - values[arc as usize]) as f32 > ZERO_HALF_NEGLIGIBLE;
+    let slack = if chains.is_some() { ZERO_HALF_TIGHT_SLACK } else { ZERO_HALF_PLAIN_TIGHT_SLACK };
     let is_wanted = |vertex, used| {
-        used > ZERO_HALF_TIGHT_SLACK
+        used > slack
             && digraph.links(vertex).iter().any(|&(_, arc)| is_fractional(arc) || is_fractional(arc ^ 1))
     };
-    at_vertices(digraph, chains, values, feeds, -ZERO_HALF_TIGHT_SLACK, is_wanted)
+    at_vertices(digraph, chains, values, feeds, -slack, is_wanted)
 }
 
 /// All the feeds and balances of the vertices with few ways. An LP that is given each only once it is violated

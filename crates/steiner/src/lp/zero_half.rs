@@ -29,7 +29,8 @@ pub(super) fn violated_cuts(
     random: &mut impl Rng,
     effort: &mut Effort,
 ) -> Vec<Row> {
-    let (system, rows) = equations(rows, values, pools, effort);
+    let (mut system, rows) = equations(rows, values, pools, effort);
+    system.has_chains = evening.is_some();
     let passes = (0..passes).map(|_| Pcg64Mcg::from_rng(random));
     let found = effort.share(passes, |mut random, effort| {
         let mut cuts = vec![];

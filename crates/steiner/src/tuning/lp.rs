@@ -213,6 +213,8 @@ pub(crate) const ZERO_HALF_CREEP: f64 = 6e-3;
 pub(crate) const ZERO_HALF_SHARE: f64 = 0.15;
 /// A row about one vertex is offered to them if its slack is below this.
 pub(crate) const ZERO_HALF_TIGHT_SLACK: f64 = 0.3;
+/// In a plain graph the looser ones crowd out the sums that gain (journal/stronger-halves.md).
+pub(crate) const ZERO_HALF_PLAIN_TIGHT_SLACK: f64 = 0.05;
 /// Arcs of a chain whose values differ by less are one variable.
 pub(crate) const ZERO_HALF_POOL_WIDTH: f64 = 0.01;
 /// Two odd arcs are rounded together across at most so many junctions.
@@ -229,14 +231,14 @@ pub(crate) const ZERO_HALF_TWIN_SLACK: f32 = 0.03;
 pub(crate) const ZERO_HALF_VARIANTS: usize = 2;
 /// A cut is kept if it is violated by this much.
 pub(crate) const ZERO_HALF_LEAST_VIOLATION: f64 = 0.05;
-/// Each value is misjudged by a factor of up to this, so that two eliminations differ.
-pub(crate) const PARITY_NOISE: f32 = 100.0;
+/// Each value is misjudged by a factor of up to this, so that two eliminations differ. The second is among chains.
+pub(crate) const PARITY_NOISES: [f32; 2] = [5.0, 100.0];
 /// A smaller variable goes into the sketch, with one bit for each so much of its value.
 pub(crate) const PARITY_LEAST_ELIMINATED: f32 = 0.02;
 pub(crate) const PARITY_BIT_VALUE: f32 = 0.01;
 pub(crate) const PARITY_SKETCH_WORDS: usize = 4;
-/// A sum is dropped once it has this many variables and bits.
-pub(crate) const PARITY_LONGEST_SUM: usize = 60;
+/// A sum is dropped once it has this many variables and bits. The second is among chains.
+pub(crate) const PARITY_LONGEST_SUMS: [usize; 2] = [80, 60];
 /// A sum is wanted if its variables add up to less than this.
 pub(crate) const PARITY_MOST_VALUE: f32 = 0.9;
 /// Sums of much the same equations give much the same cut, so an equation serves in about this many.
