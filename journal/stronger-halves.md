@@ -92,3 +92,10 @@ None of these was committed.
 - **Places do not go to the fleet.** A cell needs only its small LP, but is tied to the planner's rows by their numbers.
 - **Splits are blind on one thread.** A place of 8,000 rows took 29 leaves.
 - Half of the time to 0.1% is spent before the third round, in reading, probing and the ascent. No function there has 7%.
+
+## Plain graphs keep three older settings
+
+Those samples had missed `w13c29`. Release 0.5 proves six labellings of it in 1.1 to 1.9 s, and with these settings none was proved in 10. We first took that for luck, since its LP only just reaches the optimum, and then blamed the twins.
+
+With all of 0.5's settings three labellings were proved again. Leaving each one out showed which it needs: sums of up to 80 variables, rows about a vertex only up to a slack of 0.05, and for one labelling a noise of 5.
+A graph with no chains now has those three.
