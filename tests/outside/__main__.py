@@ -23,6 +23,7 @@ import attacks
 import countries
 import instances
 import on_fleets
+import peaks
 import plans
 import rules
 from harness import Bench
@@ -149,7 +150,8 @@ class Check:
         fleets = on_fleets.STORIES + plans.STORIES + rules.STORIES
         for name, *stories in [("command-line", alone.STORIES, fleets), ("attacks", [], attacks.STORIES)]:
             yield Task(name, COMMAND_LINE_PEERS, True, partial(self.tell_stories, name, *stories))
-        yield Task("countries", 6, True, partial(self.tell_stories, "countries", countries.STORIES, []), True)
+        for name, stories in [("countries", countries.STORIES), ("peaks", peaks.STORIES)]:
+            yield Task(name, 6, True, partial(self.tell_stories, name, stories, []), True)
         yield Task("sim", 0, True, partial(self.simulate, self.seeds.randrange(1 << 31)))
 
     def fits(self, task):
@@ -194,7 +196,7 @@ class Check:
 def main():
     parser = argparse.ArgumentParser(prog="scripts/check-promises", description=__doc__)
     add = parser.add_argument
-    add("only", nargs="*", help="scenarios by name, `command-line`, `attacks`, `countries` or `sim` (default: all)")
+    add("only", nargs="*", help="scenarios, `command-line`, `attacks`, `countries`, `peaks` or `sim` (default: all)")
     add("--skip", action="append", default=[], metavar="NAME", help="leave one of them out")
     add("--binary", type=Path, required=True)
     add("--out", type=Path, help="an empty folder for the records (default: a new temporary one)")

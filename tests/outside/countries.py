@@ -41,14 +41,19 @@ class Country(Ruled):
 
 
 def country(bench, name, gap, *flags):
-    """Its optimum lies between the bound and the plan of a `solve` on the text."""
     script, seed = Path(__file__).parents[2] / "scripts/provinces.py", random.randrange(1 << 31)
     subprocess.run([sys.executable, script, bench.folder, str(seed), str(PREMISES)], check=True)
+    return imported(bench, Country, name, gap, *FILES, *flags)
+
+
+def imported(bench, kind, name, gap, *flags):
+    """Its optimum lies between the bound and the plan of a `solve` on the text."""
     for form in "stp", "pieces":
-        bench.expect_code([0], f"import {name}", "import", *FILES, *flags, "--format", form, "-o", f"{name}.{form}")
-    request = Country(name, (bench.folder / f"{name}.stp").read_text())
+        bench.expect_code([0], f"import {name}", "import", *flags, "--format", form, "-o", f"{name}.{form}")
+    request = kind(name, (bench.folder / f"{name}.stp").read_text())
     request.content, request.gap = (bench.folder / f"{name}.pieces").read_bytes(), Decimal(gap)
-    alone = bench.run("solve", f"{name}.stp", "--gap", gap, "--json", timeout=600).answer
+    limit = ["--time-limit", 10] * bool(request.time_limit)
+    alone = bench.run("solve", f"{name}.stp", "--gap", gap, *limit, "--json", timeout=600).answer
     request.least, request.most = alone["lower_bound"], request.price(alone["edges"])
     bench.expect(request.most == alone["cost"], f"`solve` has a plan of {name}", request.most)
     return request

@@ -23,7 +23,7 @@ PROVED = ("optimal", "infeasible")
 class Request:
     """A file, and two costs that its optimum lies between."""
 
-    gap, share_of_reads_with_edges = 0, 0.2
+    gap, time_limit, share_of_reads_with_edges = 0, None, 0.2
 
     def __init__(self, name, text, least=0, most=math.inf):
         self.name, self.text, self.least, self.most, self.job = name, text, least, most, None
@@ -39,6 +39,8 @@ class Request:
         self.required, self.roots, self.groups = listed.values()
 
     def has_ended(self, answer):
+        if answer["status"] == "time_limit" and self.time_limit:
+            return answer["seconds"] >= self.time_limit - 1
         if answer["status"] == "time_limit" and self.gap:
             return answer["cost"] - answer["lower_bound"] <= self.gap * answer["cost"]
         return answer["status"] in PROVED
@@ -140,6 +142,7 @@ class Clients:
         while not request.job and time.monotonic() < deadline:
             if ticket := ticket or self.call("POST", "tickets"):
                 path = f"jobs?name={request.name}&ticket={ticket['ticket']}" + f"&gap={request.gap}" * bool(request.gap)
+                path += f"&time_limit={request.time_limit}" * bool(request.time_limit)
                 request.job = (self.call("POST", path, request, request.content) or {}).get("job")
 
     def read(self, request, with_edges):

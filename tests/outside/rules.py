@@ -41,9 +41,10 @@ class Ruled(plans.Request):
 
     def load(self, root, edges):
         """The sites that the edges join to it."""
-        tree = {root}
-        for _, edge in itertools.product(edges, edges):
-            tree |= set() if tree.isdisjoint(edge[:2]) else set(edge[:2])
+        tree, size = {root}, 0
+        while size < (size := len(tree)):
+            for edge in edges:
+                tree |= set() if tree.isdisjoint(edge[:2]) else set(edge[:2])
         return len(tree & (self.required | self.prizes.keys()))
 
     def is_exempt(self, cut):
