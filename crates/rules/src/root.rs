@@ -8,8 +8,8 @@ use crate::model::Model;
 use crate::network::Network;
 use crate::tuning::{
     AUDIT_GAIN, FIRST_EPOCH, FIRST_GUIDE, FIRST_MOVES, FIRST_WEIGHING, HEURISTIC_SHARE, IDLE_TURNS,
-    LEAST_CLOSING, MOST_MOVES, RIPE, SEARCHABLE, SEARCHING_RISE, SETTLED, SHARPENING, SHARPENING_RISE,
-    THREADS_OF_START, WORK_PER_MOVE,
+    LEAST_CLOSING, MOST_MOVES, RIPE, SEARCHABLE, SEARCHING_RISE, SETTLED, SHARPENED_LINKS, SHARPENING,
+    SHARPENING_RISE, THREADS_OF_START, WORK_PER_MOVE,
 };
 use rayon::prelude::*;
 use search::{Cost, Failure, Receipt};
@@ -142,15 +142,16 @@ impl Root {
         let (count, seed) =
             (rayon::current_num_threads().div_ceil(THREADS_OF_START), search::mix(self.seed) ^ turn << 16);
         let is_sharp = self.is_slower_than(network, SHARPENING_RISE);
-        let draw = |index: usize| match (seed ^ index as u64, is_sharp) {
-            (seed, false) => (rounded(network, guide, seed, stop), 0),
-            (seed, true) => {
-                let (values, work) = self.lp.clone().sharpened(network, SHARPENING, seed, stop);
-                (rounded(network, &values, seed, stop), work)
-            }
+        // One LP of a region keeps all threads busy, and a town's does not.
+        let lps = (THREADS_OF_START * count * SHARPENED_LINKS / network.links.len()).clamp(1, count);
+        let sharpen =
+            |index: usize| self.lp.clone().sharpened(network, SHARPENING, seed ^ index as u64, stop);
+        let (sharp, work): (Vec<_>, Vec<u64>) =
+            (0..lps * usize::from(is_sharp)).into_par_iter().with_max_len(1).map(sharpen).unzip();
+        let draw = |index: usize| {
+            rounded(network, sharp.get(index % lps).map_or(guide, Vec::as_slice), seed ^ index as u64, stop)
         };
-        let (mut starts, work): (Vec<_>, Vec<_>) =
-            (0..count).into_par_iter().with_max_len(1).map(draw).unzip();
+        let mut starts: Vec<_> = (0..count).into_par_iter().with_max_len(1).map(draw).collect();
         let rounded = starts[0].cost(network);
         let best = starts.iter().fold(self.best.clone(), |best, own| crossover(network, best, own.clone()));
         starts.iter_mut().zip(turn..).filter(|own| own.1 % 4 == 3).for_each(|(own, _)| own.clone_from(&best));
@@ -159,8 +160,8 @@ impl Root {
         let (best, tried) = improved(network, (best, &starts), guide, moves, seed, stop);
         self.progress.turns += 1;
         // Starts run side by side, so more of them must not put off the next turn.
-        self.progress.heuristic_work +=
-            work[0] + WORK_PER_MOVE * (tried / count as u64 + 8 * network.links.len() as u64);
+        self.progress.heuristic_work += work.first().unwrap_or(&0)
+            + WORK_PER_MOVE * (tried / count as u64 + 8 * network.links.len() as u64);
         self.best = best;
         tracing::debug!(turn, tried, rounded, best = self.best.cost(network), "annealed");
         if self.best.cost(network) < before {

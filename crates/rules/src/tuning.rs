@@ -136,6 +136,8 @@ pub const FIRST_MOVES: u64 = 80;
 pub const MOST_MOVES: [u64; 2] = [2000, 200];
 /// So many share the annealing of one start. More would spend their time on crossover.
 pub const THREADS_OF_START: usize = 8;
+/// Starts get sharpened values of their own while that leaves a thread no more links than this.
+pub const SHARPENED_LINKS: usize = 12_000;
 /// Progress is judged after so many rounds, and then whenever they have grown by half.
 pub const FIRST_EPOCH: u64 = 40;
 /// The search takes over unless this share of the gap has closed since.
