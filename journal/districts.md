@@ -65,6 +65,7 @@ What is left later lies in cities. Trees of over 256,000 links have a quarter of
 | Values are sharpened before they are rounded | A million: 0.276% after 450, in four passes | 0.272% after 420, in three. A city's rounded plan is 0.7% cheaper |
 | One annealing is shared between threads, by stretches of its focus | A city's district had one thread for it | Its plan is under 0.01% dearer with six copies. Not timed alone on idle cores |
 | Whether the rule binds is judged by 300 sites' routes; the checker's plain graph and the solver's model are made only if they are needed; plans are read on all threads | A million: the first pass began after 7.3 s, in 1.9 GB | 3.5 s and 1.5 GB |
+| Between passes the plan is shown, the outset packed and the next pass drawn side by side | A million: 0.47 s in turn, of which showing and the survey are 0.13 each | Not timed. It should save about 2 s a pass at ten million |
 | Four short runs of annealing with a narrow focus, and grafts along streets | 300,000: 0.3% after 239 processor seconds | 0.24% after 201 |
 
 | What lost | Result |
@@ -83,4 +84,4 @@ What is left later lies in cities. Trees of over 256,000 links have a quarter of
 - **The planner has the whole map,** three times: the file's graph, the network and the checker's.
 - **A district's LP is half flows and half steps,** which are bound by memory. On the machine of 32 cores a premise took twice the processor time that it did on four of another.
 - **A reach is slow.** Its sites have twenty ways in, and flows take 40% of the time. 100,000 premises were 3.3% open after 86 processor seconds. With revenues and seven exchanges they were 0.73% open. Both were forced into districts.
-  Sites whose ways include all of another's need no flows, and that is the next thing to try.
+  [Flows for fewer sites gained little](weighted-cuts.md#what-lost).

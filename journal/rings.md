@@ -181,5 +181,5 @@ That says as much of the model as of the solvers. The table with our cuts is the
 
 - 6,000 towns with a fiftieth protected are not proved. Their gaps lie in many places, which should be closed apart.
 - A round at the root works on the whole map, though late in a run only a few places are fractional.
-- A fleet can need [ten times the nodes](runs/long-search-of-0.6.md#a-search-for-rings-on-30-peers) of one thread.
+- A fleet can still need [ten times the nodes](runs/long-search-of-0.6.md#stolen-nodes-catch-up) of one thread.
 - The root's LP runs on one machine. A fleet shares only its windows and the search.

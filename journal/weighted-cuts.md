@@ -40,6 +40,32 @@ Each row has those above it.
 | A split counts the duals of the long cuts that its link is in | Lauf: 0.034% after 45 s | 0.009%. With the weak LP that had gained nothing |
 | The search begins once the root is slow. A node's steps shorten with its rounds, and it ends once it is at rest | | Lauf is proved in 60 s and 97 nodes. These were not timed apart |
 | Pseudocosts, which a machine's threads share | Lauf 97 nodes. Andorra and Lauf with ducts open after 70 s, at 351 and 188 | 81, and proved in 177 and 133, in 41 to 47 s |
+| A stolen node gets up to six more rounds | Lauf, eight threads on one core: open after 120 s and 232 nodes | Proved in 98 s and 164 |
+
+## On 32 cores, and on 30 peers
+
+These are single runs of f9f6270f on an idle EPYC, with no link-time optimisation. The towns have outlines, and the middle building for their exchange.
+
+| Request | 0.02% at | Proved in | Nodes |
+|---|---|---|---|
+| Lauf, 3, 3.5, 4.5 and 5 km | 22, 21, 6 and 5 s | 29, 28, 15 and 13 s | 857, 161, 61, 165 |
+| Lauf, 4 km, two seeds | 15 and 17 s | 20 and 24 s | 362, 159 |
+| Aachen, 3, 4 and 5 km | 4 s | 5, 7 and 15 s | 1, 1, 9 |
+| Aachen, 2.5 km, with a reach of 50 m | 0.28% at 25 s | | |
+| Lauf, 4 km, on 30 one-thread peers in three shaped sites. One was wiped every 10 s | | 28 and 19 s | 422, 223 |
+
+Each had a plan within 1% of its last after 2 s, and took under 1.2 GB.
+
+| Region, with an exchange for 3,000 premises | A plan within 1% | 0.1% | Before | Memory |
+|---|---|---|---|---|
+| Prince Edward Island, 20 km | 5 s | 15 s | 21 to 22 | 0.8 GB |
+| The same at 15 km, with other exchanges | 5 s | 23 s | | 0.8 GB |
+| Leipzig, 10 km | 9 s | **79 s** | 60 to 63 | 1.8 GB |
+
+Leipzig had become slower. Four starts each sharpened a whole LP there, so a region's now share one. That was not timed on 32 cores again. Three threads, which have one start, reach 0.1% in 86 s and about 250 of processor, where four had needed 294.
+
+**Twelve fresh requests** had 1 to 17 exchanges, 0.9 to 15 km, revenues, ducts, reaches and both kinds of `--too-far`. After 30 s on one thread five were proved, and four more were within 0.06%.
+Two with a reach had 0.11% and 1.3%, and the second had 0.07% after 200 s. The last is below.
 
 ## What lost
 
@@ -56,4 +82,7 @@ Each row has those above it.
 ## What is left
 
 - Independent places still multiply. A tree's last five levels are the same few halves of the plain problem, again and again. Cuts on halves, as [rings](zero-half.md) have, would take them out.
+- **Andorra with its ducts, one exchange, 15 km and `--too-far serve` stays 8.3% open** after 200 s on one thread. It had 8.5% after 30 s before these changes too. Its LP is a little above the plain optimum, and its values join next to no site to the exchange.
+  So no site seems late, and no route cut is ever tried. The likely cause is that a cycle in free duct feeds the valley, and moves a few metres on when it is cut. Giving four stranded sites 2,000 nested cuts a round gained nothing.
+  Steps turn a street round by a link at a time, so a street as one column may be needed. Whether the plan is poor too is not known.
 - With a reach the LP needs twenty rounds to come to the plain bound, since it starts from nothing.

@@ -40,3 +40,40 @@ One-thread peers ran in three shaped sites on an idle 32-core EPYC, and one was 
   One trial fits the first: 400 towns with 200 protected took 73 nodes on one thread and 157 on 30, but 83 on 30 with eight rounds of steps at each node for three. That took as much processor time. More rounds at stolen nodes alone are the next thing to try.
 
 The checker of histories had walked a plan once for each of its edges. It now finds the bridges in one pass. `lab run` on 6,000 towns was not played again.
+
+### Stolen nodes catch up
+
+A stolen node now gets two more rounds for each level of its depth, up to 16, and a machine's threads share their pseudocosts. Thirty threads on one core, on 400 towns with 200 protected, in nodes and processor seconds:
+
+| | Seed 22 | Seed 24 |
+|---|---|---|
+| One thread | 73, 21 | 213, 32 |
+| Thirty, as before | 195, 43 | 581, 95 |
+| One more round a level, up to 12 | 107, 32 | 295, 82 |
+| Two, up to 20 | 107, 40 | 215, 73 |
+| **Two, up to 16, and shared pseudocosts** | 99, 32 | 169, 58 |
+
+Halving the duals' steps in each round of a node gained on one map of three, and was not kept.
+
+**It did not mend the fleet.** These are 30 peers as above, at f9f6270f. Two single threads ran beside them, so the machine was full.
+
+| Towns, protected, seed | One thread | 30 peers |
+|---|---|---|
+| 500, 150, 23 | 171 s, 621 nodes | 13.3 s and 303 nodes, with one death: 13 times sooner |
+| 800, 400, 33 | 158 s, 425 nodes | **Open at 0.038%** after 70 s and 4,598 nodes, and again after 50 s and 4,372. Both had the optimum by then |
+
+So on the second map a stale LP is not why the fleet needs ten times the nodes. What is left of our guesses is the pseudocosts: a node has some 900 fractional columns, and each peer must find the few that count for itself. They do not travel with a stolen node.
+
+## An hour of rings, on real peers
+
+Six one-thread peers in three shaped sites shared one core, with 80ce878d. They had 2,000 towns with 300 protected, which were proved in 458 s, and 2,100 with 600, which were open after 61 minutes and 4,034 nodes.
+There were 18 deaths, of which four lost their disks, and 74 small jobs. Workers were 89% busy, and a rescue took 6.4 s at most.
+
+| Minutes | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| The largest peer, MiB | 260 | 273 | 269 | 252 | 270 | 293 |
+| The fullest disk, MiB | 2.7 | 3.3 | 3.8 | 4.2 | 4.6 | 5.0 |
+
+The largest ledger had 9 KB. Disks grew by about 35 KB for each small job, which is kept. Of 43 steals 18 crossed sites, since a site had two peers.
+
+**The check of throughput failed once,** of 36 times: at 762 s, workers did 71% of their usual work a minute after a restart. A build and a solve were started on the fleet's core at about that time, which is the likely cause. The run was not repeated. Every other promise held.
