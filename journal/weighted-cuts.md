@@ -1,7 +1,7 @@
 # Weighted cuts, sharpening and pseudocosts: towns with a longest route
 
 **Problem.** Lauf at 4 km stood 0.044 to 0.064% open after 30 s on 32 cores, where the target is 0.02%. [The first attempt](longest-route.md#what-is-left) had blamed places that should be closed apart.
-A census of 17 fresh requests on three towns had eleven over 0.02% after 30 s on one thread. On the worst the LP had settled, with no cut left to find, at thirds and halves all along the trunks.
+A census of 17 fresh requests on three towns had ten over 0.02% after 30 s on one thread. On the worst the LP had settled, with no cut left to find, at thirds and halves all along the trunks.
 
 **Decision.** The bound was short first, and then the plan. Route cuts now have weights, which are the duals of a flow. The LP's values are sharpened before they are rounded, and the search learns pseudocosts.
 
@@ -62,7 +62,7 @@ Each had a plan within 1% of its last after 2 s, and took under 1.2 GB.
 | The same at 15 km, with other exchanges | 5 s | 23 s | | 0.8 GB |
 | Leipzig, 10 km | 9 s | **79 s** | 60 to 63 | 1.8 GB |
 
-Leipzig had become slower. Four starts each sharpened a whole LP there, so a region's now share one. That was not timed on 32 cores again. Three threads, which have one start, reach 0.1% in 86 s and about 250 of processor, where four had needed 294.
+Leipzig had become slower. Four starts each sharpened a whole LP there, so a region's now share one. That was not timed on 32 cores again. Three threads, which have one start, reach 0.1% in 86 s, so in under 260 of processor, where four had needed 294.
 
 **Twelve fresh requests** had 1 to 17 exchanges, 0.9 to 15 km, revenues, ducts, reaches and both kinds of `--too-far`. After 30 s on one thread five were proved, and four more were within 0.06%.
 Two with a reach had 0.11% and 1.3%, and the second had 0.07% after 200 s. The last is below.
