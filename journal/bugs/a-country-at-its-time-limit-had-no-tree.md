@@ -15,6 +15,6 @@ And a map's answer is printed with its bill, for which the whole plan was drawn 
 **Fix.** A run that stops with no tree shows that simplest plan, or with a longest route the shortest routes. The search is not given it, since a planner of areas would begin from it.
 A large map that is stopped shows no bill unless one was asked for, and says so. If the limit comes before the file has been read, that is said too.
 
-**Test.** `a_map_that_has_been_read_has_a_plan_at_any_time_limit`, in `cli/tests/end_to_end/pieces.rs`.
+**Test.** `a_map_that_has_been_read_has_a_plan_at_any_time_limit`, in `cli/tests/end_to_end/pieces.rs`, and `a_map_that_has_been_read_has_a_plan_with_no_search`, in `maps/tests/imports/pieces.rs`.
 
 **Cost.** That plan is poor: 12% above the first that the search finds. A job on a fleet still has no tree until its planner has made one.

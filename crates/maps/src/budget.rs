@@ -3,7 +3,7 @@
 //! It refuses early what cannot fit. A peer does not rely on it, and holds the whole process to a limit.
 
 use crate::error::ImportError;
-use crate::parallel::{in_order, try_in_order};
+use crate::parallel::{in_order, pipe, try_in_order};
 use std::cell::Cell;
 
 /// What one item may take on another thread, before it is asked for.
@@ -113,17 +113,44 @@ impl<'a> Budget<'a> {
         items: &'i [I],
         work: impl Fn(&'i I, &Budget) -> Result<T, ImportError> + Copy + Sync,
     ) -> impl Iterator<Item = Result<T, ImportError>> {
-        let most = if self.is_unlimited { u64::MAX } else { ADVANCE_BYTES };
-        let ahead = move |item| {
-            let grant = |bytes| bytes <= most;
-            let advance = Budget::new(&grant);
-            advance.granted.set(most);
-            work(item, &advance).ok().map(|made| (made, advance.spent.get() as usize))
-        };
-        items.iter().zip(in_order(items, ahead)).map(move |(item, made)| match made {
-            Some((made, spent)) => self.spend(spent).map(|()| made),
-            None => work(item, self),
+        let most = self.advance();
+        let ahead = in_order(items, move |item| Self::ahead(most, |advance| work(item, advance)));
+        items.iter().zip(ahead).map(move |(item, made)| self.settle(made, |own| work(item, own)))
+    }
+
+    /// The same for a reader that takes long too, and so works beside the other threads.
+    pub(crate) fn pipe<'i, I: Sync, T: Send>(
+        &self,
+        items: &'i [I],
+        work: impl Fn(&'i I, &Budget) -> Result<T, ImportError> + Sync,
+        mut take: impl FnMut(&'i I, T) -> Result<(), ImportError>,
+    ) -> Result<(), ImportError> {
+        let most = self.advance();
+        let ahead = |item| Self::ahead(most, |advance| work(item, advance));
+        pipe(items, ahead, |item, made| {
+            self.go_on()?;
+            take(item, self.settle(made, |own| work(item, own))?)
         })
+    }
+
+    fn advance(&self) -> u64 {
+        if self.is_unlimited { u64::MAX } else { ADVANCE_BYTES }
+    }
+
+    /// With what it has spent.
+    fn ahead<T>(most: u64, work: impl FnOnce(&Budget) -> Result<T, ImportError>) -> Option<(T, usize)> {
+        let grant = |bytes| bytes <= most;
+        let advance = Budget::new(&grant);
+        advance.granted.set(most);
+        work(&advance).ok().map(|made| (made, advance.spent.get() as usize))
+    }
+
+    fn settle<T>(
+        &self,
+        made: Option<(T, usize)>,
+        again: impl FnOnce(&Budget) -> Result<T, ImportError>,
+    ) -> Result<T, ImportError> {
+        made.map_or_else(|| again(self), |(made, spent)| self.spend(spent).map(|()| made))
     }
 
     /// For what is held until the end.

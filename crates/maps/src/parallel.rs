@@ -17,6 +17,27 @@ pub fn in_order<'a, I: Sync, T: Send>(
     batches(items).flat_map(move |batch| Vec::from_par_iter(batch.par_iter().map(&work)))
 }
 
+/// The same, but the next batch is made while `take` has this one.
+pub fn pipe<'a, I: Sync, T: Send, E>(
+    items: &'a [I],
+    work: impl Fn(&'a I) -> T + Sync,
+    mut take: impl FnMut(&'a I, T) -> Result<(), E>,
+) -> Result<(), E> {
+    if rayon::current_num_threads() == 1 {
+        return items.iter().try_for_each(|item| take(item, work(item)));
+    }
+    let mut last: (&[I], Vec<T>) = Default::default();
+    for batch in batches(items).chain([&items[..0]]) {
+        let mut made = Vec::new();
+        rayon::in_place_scope(|scope| {
+            scope.spawn(|_| made.par_extend(batch.par_iter().map(&work)));
+            last.0.iter().zip(last.1).try_for_each(|(item, own)| take(item, own))
+        })?;
+        last = (batch, made);
+    }
+    Ok(())
+}
+
 /// An error may come before its turn, since each one can take long.
 pub fn try_in_order<'a, I: Sync, T: Send, E: Send>(
     items: &'a [I],

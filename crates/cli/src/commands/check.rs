@@ -100,10 +100,12 @@ pub fn run(args: Args) -> Result<Exit> {
     };
     // The checker takes a country piece by piece, and the solver's reader would hold all of it.
     let (hash, checked) = match maps::plan::Country::hash_of(&bytes) {
-        Some(own) => match rayon::join(|| maps::plan::Country::is_whole(&bytes), check) {
-            (true, checked @ Ok((Ok(_), _))) => (Ok(own), checked),
-            (_, checked) => (hash(), checked),
-        },
+        Some(own) => {
+            let (is_whole, checked) = rayon::join(|| maps::plan::Country::is_whole(&bytes), check);
+            let fault = checked.as_ref().ok().and_then(|own| own.0.as_ref().err());
+            let is_sound = is_whole && fault.is_none_or(|fault| !fault.to_string().starts_with("the file: "));
+            (if is_sound { Ok(own) } else { hash() }, checked)
+        }
         None => rayon::join(hash, check),
     };
     let (hash, (judged, named)) = (hash.with_context(|| args.file.display().to_string())?, checked?);

@@ -11,6 +11,8 @@ use std::cell::Cell;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+const LEAST_THREADS: u64 = 4;
+const BYTES_PER_THREAD: u64 = 400 << 10;
 const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// Turn roads and sites, or towns and candidate routes, into an instance that keeps their names and places
@@ -192,6 +194,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let inputs: Vec<_> =
         inputs.into_iter().flatten().chain(several).map(|path| layers::split(path).0).collect();
     output::ensure_usable([output, &report], &Vec::from_iter(&inputs))?;
+    fit_threads_to(&inputs);
     let imported = args.import().inspect_err(|error| {
         if let Some(Refusal { questions, .. }) = error.downcast_ref().filter(|_| args.json) {
             println!("{}", serde_json::json!({"questions": questions}));
@@ -217,6 +220,19 @@ pub fn run(args: Args) -> Result<Exit> {
         );
     }
     Ok(Exit::Done)
+}
+
+/// A town's steps are so short that waking 32 threads for each takes longer.
+fn fit_threads_to(inputs: &[PathBuf]) {
+    let size = |path| std::fs::metadata(path).ok().filter(std::fs::Metadata::is_file).map(|own| own.len());
+    let useful =
+        inputs.iter().map(size).sum::<Option<u64>>().map(|bytes| LEAST_THREADS + bytes / BYTES_PER_THREAD);
+    let cores = std::thread::available_parallelism().map_or(1, |own| own.get() as u64);
+    if let Some(useful) = useful.filter(|&own| own < cores && std::env::var_os("RAYON_NUM_THREADS").is_none())
+    {
+        // A refusal shows at their first use.
+        _ = rayon::ThreadPoolBuilder::new().num_threads(useful as usize).build_global();
+    }
 }
 
 /// Of a flag that may be given once for each file.

@@ -8,13 +8,14 @@ use crate::model::legend::{Entry, Stretch};
 use crate::model::terms::Terms;
 use crate::price::role::Role;
 use crate::read::site::{Demand, Site};
+use rayon::prelude::*;
 
 pub const NOTE: &str = "Exchanges that may serve no more premises than their capacity, and share no cable";
 
 /// Returns its note, if any exchange has a capacity. It fails if those are too few.
 pub fn impose(draft: &mut Draft) -> Result<Option<String>, ImportError> {
     let has_terms = |site: &Site| site.is_source && (site.capacity.is_some() || site.gate.is_some());
-    if draft.legend.iter().filter_map(Entry::site).any(has_terms) {
+    if draft.legend.par_iter().filter_map(Entry::site).any(has_terms) {
         draft.terms = of_sites(draft)?;
     }
     keep_what_holds(draft);

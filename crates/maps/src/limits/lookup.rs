@@ -4,10 +4,11 @@ use crate::earth::Position;
 use crate::hashing::HashMap;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
+use rayon::prelude::*;
 
 /// How many sites or towns these vertices stand for. They are sorted.
 pub fn count_sites(draft: &Draft, vertices: &[usize]) -> usize {
-    let named = draft.legend.iter().filter_map(Entry::named_vertex);
+    let named = draft.legend.par_iter().filter_map(Entry::named_vertex);
     named.filter(|own| vertices.binary_search(&(own.0 as usize).wrapping_sub(1)).is_ok()).count()
 }
 

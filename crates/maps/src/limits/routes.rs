@@ -28,7 +28,8 @@ pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportErro
         ));
     }
     let (lengths, most) = (lengths(draft), limit.millimetres());
-    let (shortest, (no_sites, required)) = (Shortest::of(draft, &lengths), special_vertices(draft));
+    let (shortest, (no_sites, required)) =
+        rayon::join(|| Shortest::of(draft, &lengths), || special_vertices(draft));
     let mut allowances = BTreeMap::from_iter(no_sites.iter().map(|&vertex| (vertex, u32::MAX)));
     let (mut fates, mut stranded) = (BTreeMap::new(), Vec::new());
     for (&site, demand) in draft.demands.iter().filter(|(site, _)| !no_sites.contains(site)) {
@@ -59,7 +60,7 @@ pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportErro
         )));
     }
     let notes = notes(draft, limit, &fates);
-    draft.demands.retain(|site, _| fates.get(site) != Some(&Fate::LeftOut));
+    fates.iter().filter(|own| *own.1 == Fate::LeftOut).for_each(|own| _ = draft.demands.remove(own.0));
     if !allowances.is_empty() {
         bypass(draft, &mut fates);
     }
@@ -126,9 +127,14 @@ fn special_vertices(draft: &Draft) -> (HashSet<usize>, HashSet<usize>) {
     let (mut no_sites, mut required) = (HashSet::from_iter(draft.anchor()), HashSet::default());
     let own = |number: u32| (number as usize).wrapping_sub(1);
     let ends = |edge: usize| draft.edges.get(edge.wrapping_sub(1)).map(|edge| edge.ends);
+    required.par_extend(
+        draft
+            .legend
+            .par_iter()
+            .filter_map(|entry| entry.site().filter(|site| site.is_required)?.vertex.map(own)),
+    );
     for entry in &draft.legend {
         match entry {
-            Entry::Site(site) => required.extend(site.vertex.filter(|_| site.is_required).map(own)),
             Entry::Required(town) => _ = required.insert(own(*town)),
             Entry::Held(vertex, None) => _ = no_sites.insert(own(*vertex)),
             Entry::Forced(edge, _) => required.extend(ends(*edge).into_iter().flatten()),
@@ -143,13 +149,11 @@ fn lengths(draft: &Draft) -> Vec<u32> {
     let (bends, mut buildings) = (bends(draft), Buildings::default());
     let is_of_roads = draft.legend.iter().any(|entry| entry.site().is_some());
     let mut is_cable = vec![!is_of_roads; draft.edges.len()];
+    let walled = draft.legend.par_iter().filter_map(Entry::site).filter(|site| !site.outline.is_empty());
+    Vec::from_par_iter(walled).into_iter().for_each(|site| buildings.add(site));
     for entry in &draft.legend {
-        match entry {
-            Entry::Site(site) => buildings.add(site),
-            Entry::Stretch(Stretch((first, count), ..)) => {
-                is_cable.iter_mut().skip(first.saturating_sub(1)).take(*count).for_each(|own| *own = true)
-            }
-            _ => {}
+        if let Entry::Stretch(Stretch((first, count), ..)) = entry {
+            is_cable.iter_mut().skip(first.saturating_sub(1)).take(*count).for_each(|own| *own = true)
         }
     }
     let length = |edge: usize| {

@@ -84,16 +84,17 @@ impl<'a> Graph<'a> {
         };
         let mut counts = Vec::with_capacity(used.len());
         let batches = Vec::from_iter(ways.chunks(ITEMS_PER_BATCH));
-        for (number, batch) in budget.map_spending(&batches, of_ways).enumerate() {
-            budget.go_on()?;
-            budget.tell(Stage::Streets, number * ITEMS_PER_BATCH, ways.len());
-            let (mut made, mut own) = batch?;
+        let mut done = 0;
+        budget.pipe(&batches, of_ways, |some, (mut made, mut own)| {
+            budget.tell(Stage::Streets, done, ways.len());
+            done += some.len();
             made.edges
                 .iter_mut()
                 .for_each(|edge| edge.ends = edge.ends.map(|node| vertex(&mut whole.draft, node)));
             whole.take(made);
             counts.append(&mut own);
-        }
+            Ok(())
+        })?;
 
         let links =
             streets.links.iter().map(|link| link.map(|node| vertex(&mut whole.draft, node))).collect();
@@ -147,13 +148,12 @@ impl<'a> Graph<'a> {
         };
         let (starts, mut crossings) =
             (Vec::from_iter((0..served.len()).step_by(ITEMS_PER_BATCH)), HashMap::default());
-        for (&start, batch) in starts.iter().zip(budget.map_spending(&starts, &of_sites)) {
-            budget.go_on()?;
+        budget.pipe(&starts, of_sites, |&start, (made, own)| {
             budget.tell(Stage::Graph, start, served.len());
-            let (made, own) = batch?;
             whole.take(made);
             crossings.extend(own);
-        }
+            Ok(())
+        })?;
         Ok(crossings)
     }
 

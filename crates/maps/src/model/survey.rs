@@ -91,8 +91,9 @@ impl Survey {
         check_fees(&sites)?;
         let mut draft = Draft { scale, positions, ..Draft::default() };
         let others = parties::split(&mut sites, &vertices, &mut draft);
-        draft.fees = site::fees(&sites);
-        let protected = sites.iter().filter(|site| site.is_protected && !site.is_source && !site.is_unwanted);
+        draft.fees = site::fees(Vec::from_par_iter(sites.par_iter().filter(|site| site.fee.is_some())));
+        let protected =
+            sites.par_iter().filter(|site| site.is_protected && !site.is_source && !site.is_unwanted);
         draft.protected = protected.filter_map(|site| Some(site.vertex? as usize - 1)).collect();
         let lets_through = |site: &Point, access: &Access| {
             rules.transit && !site.is_building && !(access.is_in_reach && access.drops.is_empty())
@@ -197,7 +198,7 @@ fn round_revenue(site: &mut Site, scale: Scale, report: &mut Report) {
 }
 
 fn check_reached(sites: &[Site], vertices: &[Option<usize>], rules: Rules) -> Result<(), ImportError> {
-    let stranded = sites.iter().zip(vertices).find(|(site, vertex)| site.is_source && vertex.is_none());
+    let stranded = sites.iter().zip(vertices).find(|(site, vertex)| vertex.is_none() && site.is_source);
     let fault = match stranded {
         Some((site, _)) => format!("the exchange {} is not", quote(&site.name)),
         None if vertices.iter().all(Option::is_none) => "no site to serve is".into(),
@@ -211,7 +212,7 @@ fn check_reached(sites: &[Site], vertices: &[Option<usize>], rules: Rules) -> Re
 
 fn check_fees(sites: &[Site]) -> Result<(), ImportError> {
     let is_doubtful = |site: &&Site| site.fee.is_some() && site.may_be_connected;
-    sites.iter().find(is_doubtful).map_or(Ok(()), |site| {
+    sites.par_iter().find_first(is_doubtful).map_or(Ok(()), |site| {
         Err(ImportError(format!(
             "an earlier plan's cables alone do not say whether {} has paid for its connection; import with that plan's sites as --existing too, best in one file with its cables",
             quote(&site.name)

@@ -27,6 +27,8 @@ use steiner::format::{Amount, start};
 
 /// A piece with more readers has a stretch that spans the country, such as that of all links. It is read first, or all would wait.
 const MOST_NEIGHBOURS: usize = 32;
+/// A district takes about 70 MB. Any further threads help with these.
+const MOST_IN_HAND: usize = 12;
 
 /// A file in pieces that was imported from roads.
 pub struct Country {
@@ -240,7 +242,9 @@ impl Laying<'_> {
             Ok(cost)
         };
         // One that fails stops the others.
-        let costs = rayon::broadcast(|_| work().inspect_err(|_| next.store(order.len(), Relaxed)));
+        let lead = || work().inspect_err(|_| next.store(order.len(), Relaxed));
+        let costs =
+            rayon::broadcast(|own| if own.index() < MOST_IN_HAND { lead() } else { Ok(Amount::default()) });
         Ok(costs.into_iter().collect::<Result<Vec<_>, ImportError>>()?.iter().sum())
     }
 }

@@ -5,9 +5,10 @@ use super::chains::{Chain, Tracing};
 use super::pieces::{Piece, SAME_METRES, Spot};
 use super::ways::Way;
 use crate::earth::{self, Position};
-use crate::parallel::in_order;
+use crate::parallel::pipe;
 use geo::{Distance, Euclidean};
 use rayon::prelude::*;
+use std::convert::Infallible;
 use std::ops::Range;
 
 /// How often a line may be split anywhere. Real roads need fewer.
@@ -57,11 +58,12 @@ impl Legs {
             (course, corners)
         };
         let (mut legs, mut unsorted, mut of_chains) = (Self::default(), Vec::new(), Vec::new());
-        for (course, corners) in in_order(chains, trace) {
+        let Ok(()) = pipe(chains, trace, |_, (course, corners)| {
             let first = unsorted.len();
             unsorted.extend(corners.windows(2).map(|pair| legs.leg(&course[pair[0]..pair[1]], pieces)));
             of_chains.push(first..unsorted.len());
-        }
+            Ok::<_, Infallible>(())
+        });
         let key = |leg: &Leg| (leg.ends.map(earth::key), ways[pieces[leg.piece].way].price.to_bits());
         let mut of_chains = Vec::from_iter(of_chains.into_iter().map(|own| &unsorted[own]));
         of_chains.par_sort_by(|one, other| match tracing {

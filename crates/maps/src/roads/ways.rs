@@ -97,11 +97,8 @@ impl Ways {
             (sieve.published().filter(|own| own.1.has_tags()).collect(), Ends::of(&sieve.headings));
         let sorter = &Sorter { is_osm, has_highways, tariffs, sieve, asked: dataset.layer, tagged, ends };
         let mut marked = Vec::new();
-        for sorted in
-            reader.budget.map_spending(&layer.features, |feature, budget| sorter.sort(feature, budget))
-        {
-            reader.budget.go_on()?;
-            let Sorted { name, roads, barriers, report: own } = sorted?;
+        let sort = |feature, budget: &Budget| sorter.sort(feature, budget);
+        reader.budget.pipe(&layer.features, sort, |_, Sorted { name, roads, barriers, report: own }| {
             self.barriers.extend(barriers);
             report.append(own);
             for Road { class, geometry, attributes, level, price, has_osm_nodes, unknown_words, marks } in
@@ -158,7 +155,8 @@ impl Ways {
                     marked.extend(mark.map(|(_, text)| (line, end, text)));
                 }
             }
-        }
+            Ok(())
+        })?;
         if let Some(ends) = &sorter.ends {
             ends.part(&mut self.lines, marked);
         }

@@ -389,3 +389,13 @@ fn a_set_of_vertices_is_the_same_plan_with_the_model_and_without() {
     }
     assert!(plans > 30, "{plans}");
 }
+
+#[test]
+fn a_map_that_has_been_read_has_a_plan_with_no_search() {
+    for town in counties().into_iter().take(4) {
+        let instance = parse(&written(&town.request(), Form::Pieces));
+        let edges =
+            instance.stated_edges(&instance.edges_if_valid(&instance.simplest_solution().unwrap()).unwrap());
+        assert_eq!(instance.check(&edges, &instance.total(&edges)), Ok(()));
+    }
+}
