@@ -126,13 +126,60 @@ Having the allocator give back memory at once took 1.67 GB only to 1.61, so litt
 
 **`compare`** of two answers hashes each cable's course and each site, and unpacks only those that the other plan lacks. The table is that of the whole plans. It was not timed on a country.
 
+## The third round
+
+On a fleet the client's import and plan were 260 of 461 s, on eight cores. There processor time counts, which on 32 it hardly had. [The run at full size](runs/ten-million-on-one-machine.md#the-third-run) has the figures for ten million.
+
+| A million premises with the rule, on three busy cores | Before, processor seconds | GB | After | GB |
+|---|---|---|---|---|
+| `import` | 37 | 1.49 | 28 to 43, with the machine's load | 1.35 |
+| `plan --gpkg --bill` | 61 | 0.64 | 35 | 0.63 |
+| `check` | 9.6 | 1.02 | 1.7 | 0.31 |
+
+The instance, the GeoPackage and the bill are the same, byte for byte. The changes were built together, so their shares are from the profile:
+
+| Change | What it had cost |
+|---|---|
+| Whether a road's heading might be a planner's note is remembered. Each cable had asked a list of patterns | 10% of a plan |
+| A row has 64 bits that stand for its names, so most searches for one that is not there end at once | Searches were 15% of a plan |
+| The text that a seal covers is spelt by hand, into one buffer | 13% of a plan |
+| A leg of under a kilometre is measured by a series, to 0.05 µm. Where that might change a cent or a millimetre, the exact geodesic decides, so old instances and their variants still agree | 18% of an import, and 10% of a plan |
+| A rate is held against the skew of its line only if it fails without | 5% of a plan |
+| One thread takes a batch of roads or drops while the others make the next (`parallel::pipe`), and passes over all sites use all threads | About half of an import's 2.5 serial seconds. This came after the run at full size |
+
+**A plan is checked piece by piece** (`proof/piecewise.rs`). Peeling its leaves gives each vertex the edge that it hangs by, so an edge of the file finds its like with no sorting and no table. It takes 26 bytes a vertex, and no graph.
+A text, a file with rings or candidate exchanges, and a list with a cycle still go to the check of the whole. A test holds the two against each other on 2,400 altered answers.
+
+**A client needs no model.** With a longest route a solution is a bitmap of edges. Otherwise it is a set of vertices, whose streets are spanned, and each group then takes its cheapest edge to them (`steiner/format/plans.rs`).
+That repeats what the model's tolls bring about, so it is only a guess: the checker must find a plan at the answer's cost, and otherwise the file is read whole. The first version gave a site a drop to a street that no exchange fed, which the test against the model found.
+It takes a few seconds, so nothing is read while a job runs any more. `submit --wait --gpkg` also spares the download.
+
+**Memory at a plan's peak** was 3.5 GB on eight threads and 5.2 on 32, since each held a district. Now twelve hold one, and the others help them.
+
+**A wrong guess** was that a fifth of an import's memory was freed blocks, which mimalloc leaves with the thread that made them. Having every thread collect once a second took 12.7 GB only to 11.7.
+
+### Thirty million premises
+
+| Buffer | With the rule | Its limit | Past it |
+|---|---|---|---|
+| Vertices, and edges | 103 and 161 million, as run | 150 and 300 million | The import refuses |
+| The file on a fleet | 1.48 GB, as run | 2 GiB | `submit` refuses before it sends. It had sent up to 4 GiB first |
+| A tree | 20 MB, as a bit for each edge | 32 MiB a message | Its patch is compressed |
+| A choice's number in a code | 425 million | 2^31 | The limits above come first |
+| Pieces | 1,870 | 65,533 | Likewise |
+| The tree's text in a GeoPackage | About 0.4 GB | SQLite reads 1 GB | Likewise, by estimate |
+| Cables in a workbook, and Shapefiles | 50 million | A million rows, and 2 GiB | Refused before the solve. That had come after it |
+| A tree's cost | | A trench across the map may cost 190 million in cents | Refused on reading |
+
+Memory comes before all of them: a solve with the rule needs over 60 GB.
+
 ## What stands in the way
 
-- **An import's memory.** The finished draft alone takes 1.05 GB a million: 250 bytes for each site, 260 for the other entries, 170 for edges and 80 for places. For 8 GB they must be packed as they are made, and the rules and the variants must work on bare columns.
-- **A client's memory.** A solution is a set of vertices, and only the solver's model can span them. That is the 9 GB of `result`.
-- **Other variants** still import the map again, and with `--start` draw the old plan whole. So does `--solve`. A map of changes, a comparison of plans' files, and `check` hold everything.
-- **`--existing`** took four times the processor time of a plain import of Prince Edward Island, before this round's changes to the search. Its profile is flat: the plan has three times the map's features, and drops are sought with the cable and without.
-- **Thirty million premises** fit every limit on paper: 102 million vertices, 160 million edges, and 1.5 GB with the rule. The nearest is a tree's cost, where a trench across the map may then cost 190 million in cents. No such map has been run.
+- **An import's memory,** at 1.1 GB a million where the aim is 0.8. Five stages are above that. A site takes 230 bytes throughout, the edges 170, the streets 250, the points 100 and the input files 66. Narrower types everywhere would reach about 0.9, by our count. The rest needs sites that are packed as they are read.
+- **Other variants** still import the map again, and with `--start` draw the old plan whole. So does `--solve`. A map of changes, a comparison of plans' files, Shapefiles, and a check with a certificate hold everything.
+- **`--existing`** still takes five times the processor time of a plain import of Prince Edward Island: 11 s against 2.2, where 0.5 took 14 against 2.6. Attributes are now read by a scanner, and a plan's own columns are passed over unread.
+  The profile is flat: the plan has three times the map's features, and drops are sought with the cable and without.
+- **The slow links.** Half of the file crosses each, which is 190 MB with no rule and 245 with one, and tasks come on top. The aim is 200. A length follows nearly from its edge's cost, so its column of 109 MB could be a tenth of that. That was not built.
 
 ## Before pieces
 

@@ -31,7 +31,7 @@ A page behind a load balancer gets blank tiles from a peer that has not drawn it
 `result --gpkg` had a peer read the file once the job had ended, and list 33 million edges as 693 MB of JSON. The client now fetches the solution as it is stored, which is 4 MB, and has read the file while it waited.
 It verifies the tree for itself, and draws from the edges' numbers. `submit --wait` had fetched the edges too, only to print a table.
 
-Edge numbers from the peer would have spared the client the model's memory. But the peer that is asked has seldom parsed the file, and that would stand between the job's end and the plan.
+Edge numbers from the peer would have spared the client the model's memory. But the peer that is asked has seldom parsed the file, and that would stand between the job's end and the plan. [The client now does without a model](a-countrys-files.md#the-third-round).
 
 ## What it takes
 
@@ -42,4 +42,4 @@ By `scripts/bench-country-page.py`, one run each. The peer and a headless Chromi
 | A million | 1.7 | 22 | 0.06 | 0.05 | 0.42, 0.77 | 0.75, 1.6 |
 | Ten million, by a build with assertions | 6.3 | 223, in 8.4 GB | 0.25 | 0.16 | 0.51, 0.95 | 1.2, 2.5 |
 
-So both aims are missed at ten million on this machine, and the page was not timed on a larger one. From afar, the bold dots of 4,600 exchanges hide most of the plan.
+So both aims are missed at ten million on this machine. [On 32 cores](runs/ten-million-on-one-machine.md#the-third-run) only a zoom misses. From afar, the bold dots of 4,600 exchanges hide most of the plan.

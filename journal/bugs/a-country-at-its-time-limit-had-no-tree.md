@@ -6,8 +6,8 @@ Class 5. Fixed.
 
 | `--time-limit` | Before | After |
 |---|---|---|
-| 5 s | No tree. It ended after 15 s, in 2.4 GB | A plan |
-| 8 to 10 s | A tree. It ended 14 s late | A plan. It ended 0.7 s late |
+| Before the first tree: 5 s, and 8 s on busier cores | No tree. It ended 10 s late, in 2.4 GB | A plan. It ended 0.7 s late |
+| After it: 10 s | A tree. It ended 14 s late | |
 
 **Cause.** There were two. A country's first plan takes about 4 s a million, and nothing was shown before it, though reading the file had built a plan to set the tolls by.
 And a map's answer is printed with its bill, for which the whole plan was drawn after the limit. With no tree that was done in one piece, in 2.3 GB a million, for a bill that was then not printed.

@@ -61,3 +61,30 @@ On another idle machine of 32 cores, with three seeds, it then reached 0.1% in 2
 ## The third run
 
 **The questions,** which need 32 cores and a whole machine's memory: does the whole path work in one go with `--too-far leave`, the GeoPackage and `check`? Do thirty million premises pass every limit? And what do the page and HTTP take?
+
+**The whole path took 6 minutes and 21.6 GB, for 0.295%.** That is one run of 596bb23b's code but for its last two mends, with no link-time optimisation, on a virtual machine with 32 EPYC cores and 64 GB. The seeds were fresh.
+A second country was being invented on one core beside it. No route in the GeoPackage is over 19,999.63 m, and 65 sites are left out. Nothing was killed.
+
+| Ten million premises, one run each | Seconds | GB | Before |
+|---|---|---|---|
+| `import --max-route 20000 --too-far leave` | 57 | 11.7 | 70 and 87 s on such machines |
+| `solve --gap 0.3% --gpkg --bill --json`, of which the search was 269 | 296 | 21.6 | |
+| `check` of that answer | 7 | 2.5 | 14 s and 6.2 GB, with no rule |
+| `import` with no rule | 62 | 11.8 | |
+| The same with the rule, on eight of the cores | 90 | 11.1 | 118 s |
+| `result --gpkg --bill` from one peer, with the download | 50 | 5.2 | 9.1 GB |
+| The same on eight of the cores | 68 | 3.5 | 142 s on a cluster's client, and 8.9 GB |
+| `submit --time-limit 60 --wait --gpkg --bill` | 102 | 5.3 | |
+| The GeoPackage of 5.8 GB over HTTP | 62 | | |
+
+The page, with that one peer and a headless Chromium with no GPU: the first picture came after 1.7 s and the plan after 29. A pan took 0.22 s and at worst 0.38, a zoom **0.45 and 0.96**, a search 0.11 and a click 0.08.
+
+| Medians of five, in seconds | 0.5 | Now |
+|---|---|---|
+| 100,000 premises: `import`, `plan --gpkg`, `check` | 1.30, 1.38, 0.65 | 0.81, 0.60, 0.42 |
+| About 5,000: the same | 0.24, 0.23, 0.06 | **0.36**, 0.21, 0.06 |
+
+The small import spent its time in waking 32 threads: it took 0.11 s on eight and 0.14 on one. So an import now takes four threads, and one more for each 400 KB of its files. That was not timed on 32 cores.
+
+**Thirty million premises** with the rule were imported in 225 s and 34 GB, as 103 million vertices, 161 million edges and 1.48 GB. **They were not solved.** Reading them had taken 60 of the machine's 64 GB when a limit of 100 s stopped it, and the machine was wanted for another run.
+So no tree of that size has been checked, drawn or sent. [The limits](../a-countrys-files.md#thirty-million-premises) were held against it on paper.
