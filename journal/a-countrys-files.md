@@ -154,9 +154,9 @@ A text, a file with rings or candidate exchanges, and a list with a cycle still 
 That repeats what the model's tolls bring about, so it is only a guess: the checker must find a plan at the answer's cost, and otherwise the file is read whole. The first version gave a site a drop to a street that no exchange fed, which the test against the model found.
 It takes a few seconds, so nothing is read while a job runs any more. `submit --wait --gpkg` also spares the download.
 
-**Memory at a plan's peak** was 3.5 GB on eight threads and 5.2 on 32, since each held a district. Now twelve hold one, and the others help them.
+**Memory at a plan's peak** was 3.5 GB on eight threads and 5.2 on 32, since each held a district. Now twelve hold one, and the others help them. `plan` of ten million then took 3.8 GB with 32 threads on three cores. What that costs in time on 32 cores was not measured.
 
-**A wrong guess** was that a fifth of an import's memory was freed blocks, which mimalloc leaves with the thread that made them. Having every thread collect once a second took 12.7 GB only to 11.7.
+**A wrong guess** was that a fifth of an import's memory was freed blocks, which mimalloc leaves with the thread that made them. Having every thread collect once a second took 12.7 GB only to 11.7. Doing so within two more stages made it 10.6, on three cores.
 
 ### Thirty million premises
 

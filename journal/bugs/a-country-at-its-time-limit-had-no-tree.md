@@ -17,4 +17,4 @@ A large map that is stopped shows no bill unless one was asked for, and says so.
 
 **Test.** `a_map_that_has_been_read_has_a_plan_at_any_time_limit`, in `cli/tests/end_to_end/pieces.rs`, and `a_map_that_has_been_read_has_a_plan_with_no_search`, in `maps/tests/imports/pieces.rs`.
 
-**Cost.** That plan is poor: 12% above the first that the search finds. A job on a fleet still has no tree until its planner has made one.
+**Cost.** That plan is poor: 12% above the first that the search finds. Printing JSON is not foreseen: ten million premises with `--json` ended 8 s after a limit of 60, on three crowded cores. A job on a fleet still has no tree until its planner has made one.
