@@ -102,6 +102,12 @@ A shortage then drops the presolve, and a third machine begins. With many helper
 An area's solver keeps its state on the block that it was given, so that no checkpoint travels. A long task's first block is therefore always sent by name, and the next task on it goes to whoever finished the last.
 It queues there behind narrow tasks, since a freed thread is taken before the next try is posted. Of equally idle machines, a wide task takes the one that has been idle for longest.
 
+**On 36 machines half of the cities' second attempts still began from nothing,** and took 24 to 32 s, where warm ones took 8 to 14. Two first attempts of four threads had gone to the same machine, since it had been idle for longest, and then each wanted all eight.
+A machine that had just finished was also the first choice for another city's second copy. So a wide task now goes where no other runs, and then where none has ended for 30 s.
+No second copy goes to such a home. And a task that has a home gets no copy merely for being dear, since that copy would never catch up. These were not timed apart from the fourth run.
+
+Not built: a warm twin, which would run every attempt of a city to its end on a second machine. A death now costs a city one and a half times its age.
+
 Offers went to two peers for each waiting task, and always to the same first ones. Tasks that are posted one by one would then never have found an idle machine. They now count the running ones too.
 
 ## A second machine verifies each tree

@@ -13,6 +13,8 @@ pub struct Helper {
     pub heard: Time,
     /// Its last task.
     pub finished: Time,
+    /// Its last wide one, whose state it may be keeping for the next on that place.
+    pub finished_wide: Option<Time>,
     held: BTreeMap<Name, Lease>,
     /// Sums over those, which are asked for after every output: their threads, those of the wide ones, and their bytes.
     sums: [usize; 3],
@@ -35,6 +37,16 @@ impl Lease {
 impl Helper {
     pub fn held(&self) -> &BTreeMap<Name, Lease> {
         &self.held
+    }
+
+    /// The threads of its wide tasks.
+    pub fn wide_load(&self) -> usize {
+        self.sums[1]
+    }
+
+    /// Whether it is likely to be wanted as a wide task's home.
+    pub fn is_spoken_for(&self, out: &Outbox) -> bool {
+        self.finished_wide.is_some_and(|at| out.since(at) < out.timing.block_kept())
     }
 
     /// Of the inputs of its long tasks.

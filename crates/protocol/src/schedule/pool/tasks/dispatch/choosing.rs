@@ -121,15 +121,19 @@ impl Dispatch {
         able: &[(PeerId, usize)],
         out: &mut Outbox,
     ) -> Option<PeerId> {
-        let (wanted, posted) = (self.open[&name].task.threads(), self.open[&name].posted);
-        // One that has just ended a task may be wanted for the next on the same place.
+        let Open { task, posted, holders, .. } = &self.open[&name];
+        let (wanted, posted) = (task.threads(), *posted);
+        // The next task on its place may want a whole machine, and would begin again on any other.
         let room = |peer: &PeerId| {
             let (helper, is_abroad) = (&self.helpers[peer], out.is_abroad(*peer));
-            (Reverse(helper.room_for(wanted)), is_abroad, helper.finished)
+            let rivals = (helper.wide_load(), helper.is_spoken_for(out));
+            (Reverse(helper.room_for(wanted)), rivals, is_abroad, helper.finished)
         };
+        let is_spare = |helper: &Helper| helper.has_room(1) && !helper.is_spoken_for(out);
+        let may_take = |peer: &PeerId| wanted == 1 || holders.is_empty() || is_spare(&self.helpers[peer]);
         let others = able.iter().map(|&(peer, _)| peer).take_while(|_| wanted > 1);
         let others = others.filter(|&peer| self.suits(&name, peer, out));
-        let best = [first].into_iter().chain(others).min_by_key(room)?;
+        let best = [first].into_iter().chain(others).filter(may_take).min_by_key(room)?;
         let wait = match self.helpers[&best].room_for(wanted) {
             (_, all) if all < wanted.min(self.widest) => out.timing.retry(),
             (free, all) if wanted > 1 && free < all => out.timing.moment(),
@@ -148,7 +152,9 @@ impl Dispatch {
             let Open { task, holders, .. } = &self.open[name];
             let expected = self.pace.expected(task, lease.threads).filter(|_| holders.len() == 1);
             let Some(patience) = expected.map(|it| it.saturating_mul(SLOW_TASK_FACTOR)) else { return false };
+            // Away from its home a task would have to begin its place again, and never catch up.
             let is_dear = task.guess().is_some()
+                && self.shipping.home(task).is_none()
                 && spare >= lease.threads
                 && out.is_due(lease.given + out.timing.dear_task());
             spare -= if is_dear { lease.threads } else { 0 };

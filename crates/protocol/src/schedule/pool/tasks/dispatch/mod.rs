@@ -5,6 +5,8 @@
 //! half of the fleet is idle (journal/large-jobs.md).
 
 mod choosing;
+#[cfg(test)]
+mod tests;
 
 use super::leases::{Helper, Pace};
 use super::shipping::{Shipping, enclosures};
@@ -186,6 +188,9 @@ impl Dispatch {
                 Some(lease) if Some(holder) == author => {
                     self.pace.note(&open.task, out.since(lease.given), lease.threads, output);
                     (helper.heard, helper.finished) = (out.now(), out.now());
+                    if lease.threads > 1 && self.shipping.home(&open.task).is_some() {
+                        helper.finished_wide = Some(out.now());
+                    }
                     if output > SMALL_OUTPUT_BYTES && holder != out.me() {
                         out.send(holder, Body::Tasks(self.job, Tasks::Withdraw(name)));
                     }
