@@ -57,6 +57,8 @@ pub(crate) const PLACE_HOPS: u32 = 2;
 /// With drops, a place of over twice so many rows is not split. Once its cuts stop paying, it is cut into cells of this size.
 /// Nor does a search take in other doubt beyond twice so many edges, but for crumbs.
 pub(crate) const CELL_MOST_ROWS: usize = if cfg!(test) { 300 } else { 20_000 };
+/// Cuts break most of it up by themselves, and cells block each other. So it gets all its rounds, until a pass leaves this share.
+pub(crate) const CELL_DUE_LEAVES: f64 = 0.97;
 /// An arc that agrees with the best tree ties a row to its street by this much, and each tie is misjudged by up to e to this power.
 pub(crate) const CELL_LEAST_TIE: f64 = 0.01;
 pub(crate) const CELL_TIE_NOISE: f32 = 1.0;

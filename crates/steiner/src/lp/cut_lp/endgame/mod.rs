@@ -28,10 +28,10 @@ use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::lp::exact_dual::ExactDual;
 use crate::tuning::{
-    CASES_LEAST_WORK, CASES_WORK_PER_EDGE, CELL_MOST_ROWS, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES,
-    ENDGAME_MOST_IDLE_PASSES, ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL,
-    ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
-    STREETS_CASES_WORK_FACTOR,
+    CASES_LEAST_WORK, CASES_WORK_PER_EDGE, CELL_DUE_LEAVES, CELL_MOST_ROWS, ENDGAME_CLOSED,
+    ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES, ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS,
+    ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS,
+    REACH_REGION_SIZE, STREETS_CASES_WORK_FACTOR,
 };
 use pass::Pass;
 pub(super) use paused::PausedEndgame;
@@ -179,7 +179,8 @@ impl Endgame {
 
     /// How many of the last passes have together gained next to nothing.
     fn idle_passes(&self) -> u32 {
-        let count = |(mark, idle): (f64, u32), &gap: &f64| match gap < ENDGAME_IDLE_LEAVES * mark {
+        let leaves = if self.whole.is_cutting_a_city() { CELL_DUE_LEAVES } else { ENDGAME_IDLE_LEAVES };
+        let count = |(mark, idle): (f64, u32), &gap: &f64| match gap < leaves * mark {
             true => (gap, 0),
             false => (mark, idle + 1),
         };

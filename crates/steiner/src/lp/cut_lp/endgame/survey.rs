@@ -94,8 +94,7 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
         match home.filter(has_room) {
             Some(home) => cores[home as usize].edges.extend(edges),
             None => {
-                let has_cell = |search: &Search| 3 * search.core.len() > 2 * CELL_MOST_ROWS;
-                let has_stalled = hops > PLACE_HOPS || whole.searches.iter().any(has_cell);
+                let has_stalled = hops > PLACE_HOPS || whole.has_cells();
                 let cells = Cells {
                     ground,
                     ledger,

@@ -8,7 +8,7 @@ use crate::lp::cut_lp::state::Round;
 use crate::lp::place::for_each_chain;
 use crate::tuning::{
     CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_ROUNDS, CASES_OWN_SHARES, CASES_ROUND_LEAVES,
-    CLOSING_PERIOD, CLOSING_SHARE, CLOSING_WORK_PER_ENTRY, LEAST_CREEP, LP_SMALL_CREEP,
+    CELL_MOST_ROWS, CLOSING_PERIOD, CLOSING_SHARE, CLOSING_WORK_PER_ENTRY, LEAST_CREEP, LP_SMALL_CREEP,
     PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE, STREETS_CUTTING_LEAVES,
     STREETS_CUTTING_PATIENCE,
 };
@@ -151,6 +151,7 @@ impl Tip {
             }
             self.guess = guess.min(least);
             let (patience, leaves) = match self.is_patient() {
+                true if own.rows.len() > 2 * CELL_MOST_ROWS => (CASES_MOST_ROUNDS, STREETS_CUTTING_LEAVES),
                 true => (STREETS_CUTTING_PATIENCE, STREETS_CUTTING_LEAVES),
                 false => (1, CASES_ROUND_LEAVES),
             };

@@ -8,7 +8,9 @@ use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
 use crate::lp::place::{Ground, Ledger, Set, tails};
 use crate::lp::row::{Row, reduced_costs};
-use crate::tuning::{CASES_IDLE_VISITS, CASES_MANY_LEAVES, LP_SMALL_CREEP, RIVAL_FURTHER_ARCS, RIVAL_RANGE};
+use crate::tuning::{
+    CASES_IDLE_VISITS, CASES_MANY_LEAVES, CELL_MOST_ROWS, LP_SMALL_CREEP, RIVAL_FURTHER_ARCS, RIVAL_RANGE,
+};
 
 pub(super) struct Whole {
     /// Its costs are what the searches leave.
@@ -131,6 +133,15 @@ impl Whole {
             chains: self.relaxation.chains.as_deref(),
             tails: &self.tails,
         }
+    }
+
+    pub fn has_cells(&self) -> bool {
+        self.searches.iter().any(|search| 3 * search.core.len() > 2 * CELL_MOST_ROWS)
+    }
+
+    /// Whether a city's doubt is still getting its cuts as a whole.
+    pub fn is_cutting_a_city(&self) -> bool {
+        self.relaxation.has_taps() && 2 * self.sought.list.len() > CELL_MOST_ROWS && !self.has_cells()
     }
 
     pub fn aim_at(&mut self, graph: &Graph, tree: &Tree) {
