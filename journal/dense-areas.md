@@ -25,6 +25,7 @@ Of the 487 exchanges' areas, about 40 have over 12,000 sites. Most of those are 
 3. **A place with drops gets eight eliminations** in a round, runs of twice the length, and three times the work for splits. Cells have 20,000 rows, and wait until the cuts stall, though some small place has a search.
 4. **A search takes in other doubt only up to two cells' size.**
 5. **The likeliest places are searched first for a better tree.** That had been written long ago, but no visit ever reported its gap, so all places seemed alike.
+6. **A city's one place gets twelve rounds in every pass, and no cells until a pass gains under 3%.** The limit had been 15%, with visits that ended after a few rounds.
 
 ## What each gained
 
@@ -44,6 +45,10 @@ The standard error is 4 to 6%.
 | Extrapolated samples | +5%, so no gain in a proof's time. In 730 trials of the sampler alone, with equal work, they found a tenth more of the best gain seen |
 
 Sixteen and forty eliminations were no better than six, on one area. Item 4 was not in that trial. On the area of 100,535 it made the second pass over the cells take 37 s for 56, with growth into other cores barred in both, and left the same gap.
+
+**Item 6 came last, and we had it the wrong way round.** We had taken the gap at which the cuts slowed down for the LP's own, and worked on the searches. But cuts go on gaining 5 to 10% in a pass, for a fifth of what a pass over cells takes.
+They also break the doubt up where it really is loose. With no cells at all, the area of 56,101 was proved 49 to 59 s after its first pass began, in four runs with other settings. With cells the best had been about 100, and 29 of the trial's 31 solves stayed open.
+On the area of 100,535 they took the gap from 252,000 to 90,000 in 250 processor seconds, of which the tree gave 45,000.
 
 ## What lost
 

@@ -88,6 +88,8 @@ None of these was committed.
 
 ## What is left
 
+[A later census](dense-areas.md) took up the first and the third.
+
 - **A search can still swallow its neighbours.** In an area of 56,101 premises one cell's core grew to 90,000 rows, along the trunks that its leaves turn, and the gap stayed at 0.001% after 100 s on two threads. A leaf needs cells of its own.
 - **Places do not go to the fleet.** A cell needs only its small LP, but is tied to the planner's rows by their numbers.
 - **Splits are blind on one thread.** A place of 8,000 rows took 29 leaves.
