@@ -2,6 +2,7 @@
 
 use local::Checkpoint;
 use proof::format::ExchangeNode;
+use rules::stored;
 use search::{Decision, Failure, Receipt, Solution};
 use serde::{Deserialize, Serialize};
 
@@ -38,18 +39,10 @@ impl Bound {
 
 impl Blueprint {
     pub fn encode(&self) -> Result<Vec<u8>, Failure> {
-        postcard::to_stdvec(&(FORMAT, self))
-            .map_err(|error| Failure(format!("cannot encode the plan: {error}")))
+        stored::encode(FORMAT, self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Failure> {
-        let [FORMAT, bytes @ ..] = bytes else {
-            return Err(Failure(format!("the plan is not in format {FORMAT}, which this release reads")));
-        };
-        postcard::from_bytes(bytes).map_err(|error| Failure(format!("cannot decode the plan: {error}")))
+        stored::decode(FORMAT, bytes)
     }
-}
-
-pub fn foreign() -> Failure {
-    Failure("the plan is not for this instance".into())
 }

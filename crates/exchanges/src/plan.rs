@@ -1,11 +1,12 @@
 //! A plan as it is searched. It has one part, whose root closes at once if presolve has proved the optimum.
 
-use crate::blueprint::{Blueprint, foreign};
+use crate::blueprint::Blueprint;
 use crate::branch::Tree;
 use crate::forest::Forest;
 use crate::map::{Map, rejected};
 use crate::relaxation::framed;
 use proof::format::{Claim, ExchangeRecord, Record};
+use rules::stored::foreign;
 use search::{Cost, Failure, Problem, Receipt, Solution};
 use std::sync::Arc;
 use steiner::graph::Vertex;

@@ -1,6 +1,6 @@
 //! The root: the plain solver bounds it at one set of prices after another, and then the heuristics take turns.
 
-use crate::blueprint::{Blueprint, Bound, foreign};
+use crate::blueprint::{Blueprint, Bound};
 use crate::branch::{decision, expand};
 use crate::forest::Forest;
 use crate::heuristic::{Effort, Pool};
@@ -14,6 +14,7 @@ use crate::tuning::{
 use local::Checkpoint;
 use proof::format::ExchangeNode;
 use rules::Crew;
+use rules::stored::foreign;
 use search::{Cheapest, Context, Cost, Expansion, Failure, Presolved, Slice};
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -1,6 +1,7 @@
 //! A plan or a draft, as it is stored and sent.
 
 use crate::lp::SavedLp;
+use crate::stored;
 use search::tasks::Name;
 use search::{Failure, Receipt, Solution};
 use serde::{Deserialize, Serialize};
@@ -57,18 +58,10 @@ impl Stage {
 
 impl Blueprint {
     pub fn encode(&self) -> Result<Vec<u8>, Failure> {
-        postcard::to_stdvec(&(FORMAT, self))
-            .map_err(|error| Failure(format!("cannot encode the plan: {error}")))
+        stored::encode(FORMAT, self)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Failure> {
-        let [FORMAT, bytes @ ..] = bytes else {
-            return Err(Failure(format!("the plan is not in format {FORMAT}, which this release reads")));
-        };
-        postcard::from_bytes(bytes).map_err(|error| Failure(format!("cannot decode the plan: {error}")))
+        stored::decode(FORMAT, bytes)
     }
-}
-
-pub fn foreign() -> Failure {
-    Failure("the plan is not for this instance".into())
 }

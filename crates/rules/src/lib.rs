@@ -21,6 +21,7 @@ mod root;
 mod row;
 mod separate;
 mod splits;
+pub mod stored;
 mod tuning;
 
 pub use crew::{Crew, Stop};

@@ -1,10 +1,11 @@
 //! A plan as it is searched. It has one part, or none if the plain optimum has settled it.
 
-use crate::blueprint::{Blueprint, Stage, foreign};
+use crate::blueprint::{Blueprint, Stage};
 use crate::branch::Tree;
 use crate::forest::Forest;
 use crate::lp::{Lp, SavedLp};
 use crate::model::{Model, rejected};
+use crate::stored::foreign;
 use proof::format::{Claim, Record, RouteRecord};
 use search::{Cost, Failure, Instance as _, Problem, Receipt, Solution};
 use std::sync::{Arc, LazyLock, Mutex};

@@ -1,6 +1,6 @@
 //! Presolve in slices: the relaxation unless the rule surely binds, a country's districts, and then the root.
 
-use crate::blueprint::{Blueprint, Stage, foreign};
+use crate::blueprint::{Blueprint, Stage};
 use crate::crew::Crew;
 use crate::districts::{Planner, Progress};
 use crate::forest::Forest;
@@ -9,6 +9,7 @@ use crate::lp::{Lp, SavedLp};
 use crate::model::Model;
 use crate::relaxation::{Relaxation, surely_binds};
 use crate::root::{Root, Shift};
+use crate::stored::foreign;
 use crate::tuning::{DRAFT_WORK, LEAST_LINKS_TO_LEAVE};
 use search::{Context, Cost, Failure, Instance as _, Presolved, Receipt, Slice};
 use std::sync::Arc;

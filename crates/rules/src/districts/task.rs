@@ -1,13 +1,13 @@
 //! One district's turn, on any machine: some rounds of its cells' LP, and then a plan that follows them.
 
 use super::wire::{PackedExcerpt, PackedStatement, decode, encode};
-use crate::blueprint::foreign;
 use crate::crew::{Crew, Stop};
 use crate::forest::Forest;
 use crate::heuristic::{improved, repaired};
 use crate::lp::{Lp, SavedLp};
 use crate::model::rejected;
 use crate::network::{LinkId, NONE, Network, Part, Vertex};
+use crate::stored::foreign;
 use crate::tuning::{DISTRICT_REST, DISTRICT_SHARPENING, TIME_PER_LINK};
 use proof::routes::excerpt::{Excerpt, SHIFT};
 use search::tasks::{Block, Output, Task};

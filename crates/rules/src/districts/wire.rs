@@ -1,6 +1,6 @@
 //! Packs what travels into columns of small numbers. The checker's seals would show a fault here.
 
-use crate::blueprint::foreign;
+use crate::stored::foreign;
 use proof::routes::excerpt::{Choice, Excerpt, NONE, Place, Row, Statement, Terms};
 use search::Failure;
 use serde::de::DeserializeOwned;
