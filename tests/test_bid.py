@@ -107,3 +107,49 @@ def test_the_page_draws_the_cabinets_and_bills_them(page):
     expect_drawn(page, CABINET, least=10)
     assert page.locator("img[src=x]").count() == 0
     assert "payback_years" in download(page, "bill.csv").read_text()
+
+
+PRIVATE_ROADS = ("roads.geojson", FILES["roads"][1].replace(b'"access": "yes"', b'"access": "private"'))
+BUSIEST = "Premises beyond the busiest: 5."
+
+
+def assert_each_part_has_its_case(bill):
+    rows = {row["class"]: row for row in bill}
+    for part in ["exchange x", "phase 1"]:
+        assert (rows[part]["passed"], rows[part]["connected"], rows[part]["margin"]) == (5, 2, rows["total"]["margin"])
+
+
+def test_private_ways_and_the_case_of_each_part_reach_python_and_the_api(tmp_path, lab):
+    files = {**FILES, "roads": PRIVATE_ROADS, "sites": ("sites.csv", SITES.encode())}
+    for name, content in files.values():
+        (tmp_path / name).write_bytes(content)
+    file = gridwise.import_map(tmp_path / "q.stp", **{flag: tmp_path / name for flag, (name, _) in files.items()})
+    study = gridwise.Study(file)
+    layers = study.layers(study.plan, phases=[900_000], **CASE)
+    assert_each_part_has_its_case(layers["bill"])
+    assert [row["premises_beyond"] for row in layers["cables"] if row.get("private_way")] == [5]
+
+    job = json.loads(lab.request("/v1/jobs", file.read_bytes()))["job"]
+    eventually(lambda: any(own["job"] == job and (own["answer"] or {}).get("status") == "optimal" for own in json.loads(lab.request("/v1/watch"))["jobs"]))
+    plan = json.loads(lab.request(f"/v1/watch/{job}/plan?{urlencode({'format': 'geojson', 'phases': 900_000, **CASE})}"))
+    assert_each_part_has_its_case(plan["bill"])
+    assert any(note.endswith(BUSIEST) for note in plan["notes"])
+    assert "private_way" in lab.request(f"/v1/watch/{job}/plan?format=report")
+
+
+def test_the_page_has_private_ways_too_few_ports_and_a_curves_margin(page):
+    upload(page, **FILES, sites=("c.csv", LIMITED.format(2).encode()))
+    expect(page.locator("#upload-error")).to_contain_text("2 too few")
+    page.keyboard.press("Escape")
+    upload(page, **{**FILES, "roads": PRIVATE_ROADS}, sites=("q.csv", SITES.encode()))
+    expect(page.locator("#map-notes")).to_contain_text(BUSIEST)
+    page.click("#detail summary")
+    for name, value in CASE.items():
+        page.fill(f"[name={name}]", str(value))
+    page.click("text=Apply")
+    expect(page.locator("#bill p")).to_contain_text("margin: ")
+    margin = page.inner_text("#bill p").partition("margin: ")[2].partition(".")[0].lstrip("-−")
+    page.click("#show-curve")
+    page.click("[name=trace]")
+    expect(page.locator("#curve th", has_text="Margin")).to_be_visible()
+    expect(page.locator("#curve table")).to_contain_text(margin)

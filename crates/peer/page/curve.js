@@ -1,7 +1,7 @@
 // Spend against premises served, and the plan for a coverage or a budget.
 
 import { element, find, save, write } from "./dom.js";
-import { amount, money, number } from "./format.js";
+import { amount, money, number, signed } from "./format.js";
 import { showTarget } from "./reading.js";
 import { cancelTrials, lacksTrials, trace } from "./trials.js";
 
@@ -53,7 +53,8 @@ function draw({ points, plot }) {
   const line = (tag, cells, className = "") => element("tr", { className }, ...cells.map((cell) => element(tag, {}, cell)));
   const row = (point) => {
     const coverage = point.coverage == null ? "–" : `${(100 * point.coverage).toFixed(2)}%`;
-    const figures = amounts.map((key, at) => columns[at](point[key]));
+    const figure = (value, at) => (value < 0 ? signed(value, columns[at]) : columns[at](value));
+    const figures = amounts.map((key, at) => figure(point[key], at));
     return line("td", [coverage, number(point.premises), ...figures, STATUSES[point.status] ?? "Unproved"], point.target ? "total" : "");
   };
   const headings = ["Coverage", "Premises", ...amounts.map((key) => AMOUNTS[key]), ""];

@@ -23,6 +23,10 @@ export function planPath(job, format) {
   return target ? `jobs/${job}/curve?${query}` : `watch/${job}/plan?${query}`;
 }
 
+/** What the form says of a premise's worth. A curve's margins follow it. */
+export const businessCase = () =>
+  Object.fromEntries(Object.entries(accepted).filter(([name]) => ["take_up", "yearly_revenue", "years", "discount"].includes(name)));
+
 function setTarget(chosen) {
   target = chosen;
   find("#target").hidden = !target;

@@ -2,6 +2,7 @@
 
 import * as api from "./api.js";
 import { hasEnded } from "./format.js";
+import { businessCase } from "./reading.js";
 import { submitVariant } from "./whatif.js";
 
 const key = (job) => `gridwise-trials-${job}`;
@@ -37,7 +38,8 @@ export async function trace(job, aim, signal, report) {
     }
     report("Working out the curve…");
     const query = { ...aim, jobs: trialsOf(job).join() };
-    const curve = await api.json(`jobs/${job}/curve?${new URLSearchParams(query)}`, { seconds: 3600, signal });
+    const asked = new URLSearchParams({ ...query, ...businessCase() });
+    const curve = await api.json(`jobs/${job}/curve?${asked}`, { seconds: 3600, signal });
     if (curve.next.length === 0) return { curve, query };
     for (const [sent, price] of curve.next.entries()) {
       report(`Submitting solve ${sent + 1} of ${curve.next.length}…`);
