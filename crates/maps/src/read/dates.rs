@@ -22,6 +22,8 @@ const BESIDE_DATES: [&str; 10] = ["t", "z", "utc", "gmt", "am", "pm", "st", "nd"
 const UNSET_YEARS: [i32; 6] = [0, 1, 1899, 1900, 2999, 9999];
 /// As a spreadsheet counts them.
 const DAYS_TO_1970: f64 = 25_569.0;
+/// From 1990 to 2100.
+const LIKELY_MILLISECONDS: std::ops::Range<f64> = 6.3e11..4.1e12;
 const LETTERS: std::ops::RangeInclusive<usize> = 4..=40;
 
 /// The day as of which a file is read.
@@ -62,9 +64,10 @@ impl Day {
         self.0.year()
     }
 
-    /// Of a number that is known to be a date: a spreadsheet's days since 1900, or seconds or milliseconds since 1970.
-    pub fn when_counted(self, text: &str) -> Option<When> {
-        let count = text.parse::<f64>().ok()?;
+    /// Of milliseconds since 1970. If a date `is_expected`, also of such seconds, or of a spreadsheet's days since 1900.
+    pub fn when_counted(self, text: &str, is_expected: bool) -> Option<When> {
+        let count =
+            text.parse::<f64>().ok().filter(|own| is_expected || LIKELY_MILLISECONDS.contains(own))?;
         let seconds = match (count.log10() as u32).saturating_add(1) {
             5 => (count - DAYS_TO_1970) * 86_400.0,
             9 | 10 => count,

@@ -178,6 +178,15 @@ fn a_date_may_be_counted_in_days_seconds_or_milliseconds() {
 }
 
 #[test]
+fn milliseconds_are_dates_under_any_heading_but_an_ids() {
+    let [past, to_come] =
+        [1_185_832_520_001, 4_085_832_520_001].map(|first| move |own: u64| json!(first + 1000 * own));
+    assert_refused(register("Expire", |_| json!(null), past), "`(past date)` (40)");
+    assert_refused(register("aanlegdatum", past, to_come), "`(date to come)` (40)");
+    register("asset_id", past, to_come).plan().assert_costs(99.75);
+}
+
+#[test]
 fn years_that_only_some_have_are_asked_about_under_any_heading() {
     let town = register("GABBJ", |_| json!(null), |own| json!(1620 + own));
     assert_refused(town.clone(), "`(blank)` (360)");

@@ -48,7 +48,10 @@ pub struct Values {
 
 /// A cell as it is counted and asked about. A blank is empty, and a date says only whether it has passed.
 pub fn kind<'a>(heading: &str, text: &'a str, today: Day) -> &'a str {
-    match today.when(text, false).or_else(|| today.when_counted(text).filter(|_| heading.contains("date"))) {
+    match today
+        .when(text, false)
+        .or_else(|| today.when_counted(text, heading.contains("date")).filter(|_| !heading.ends_with("id")))
+    {
         Some(When::Past) => PAST,
         Some(When::ToCome) => TO_COME,
         Some(When::Unset) => "",
