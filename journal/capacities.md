@@ -26,11 +26,17 @@ These are single runs of `solve` on three cores that a build shared, with the pr
 | Map | Gap |
 |---|---|
 | Prince Edward Island, 19 exchanges, a fifth to spare. The placing that was tuned on, with the first build | 0.18% at 12 s, and 0.17% at 45 |
-| The same, placed afresh | **0.27% at 9 s, and 0.24% from 43 s on.** Whether the plan or the bound is at fault is not known |
+| The same, placed afresh | **0.27% at 9 s, and 0.24% from 43 s on** |
+| Four more placings, for 55 to 60 s on two or three shared cores | **0.21, 0.22, 0.29 and 1.11%** |
 | Leipzig, 26, placed afresh | A plan at 3 s, 0.27% at 34 s, and 0.18% at 69 s, in 1.1 GB |
 | Lauf, 12 candidates at 100,000 for 2,500 premises each. Three open | 0.10% at 12 s |
 | Lauf, 4 exchanges with none to spare | 0.39% at 20 s |
 | Lauf with revenues, and room for three quarters | 0.32% at 20 s |
+
+Three runs on the third of those ended at 0.286, 0.289 and 0.307%, and the second stood still from 20 s on. So most of the gap is likely the bound's, which is the plain optimum.
+The target then rests on the placing, and more cores will not meet it. That is not proved, since no better bound exists to show it.
+
+A fleet of three took Lauf, with four exchanges and a fifteenth to spare, through six kills in 70 s. No promise was broken in 770 reads.
 
 ## What was tried
 
@@ -63,5 +69,6 @@ The solver takes its relaxations from the checker, so only such an oracle can fi
 ## What it does not do
 
 - The bound knows how many exchanges must open, but not where their borders lie. With free exchanges it is the plain optimum.
-- It does not go with a longest route or with `protect`. A file with capacities is never in pieces, and all of presolve is on one machine.
+- It does not go with a longest route. The bound would be easy, as a relaxation may carry lengths. The plans are not: clusters have no routes, and a territory that fits its exchange may hold a site that is too far within it. Loads would have to enter the annealing of `rules`, and its crossover and its rounding too.
+- Nor does it go with `protect`. A file with capacities is never in pieces, and all of presolve is on one machine.
 - If no plan is found, the job fails with the least overload that was seen. That is a proof only on a map that was small enough to search.

@@ -59,3 +59,17 @@ A peer with one thread was sent a cancel after two or three waits of 2 to 40 s, 
 | A million with no rule | 5.3, if it came 4 s after the submission. Later 0.7 |
 
 The cancels of the million took up to 15 s to be acknowledged, with the peer nearly idle. The shared disk is the likely cause, and that was not shown. Ten million were not tried.
+
+### The gaps between polls
+
+The profiling timer was used again, at a twentieth of a second, for 30 to 50 s of `solve` on two threads. These are the most processor seconds that a thread spent with no poll.
+
+| Map | Seconds | Where |
+|---|---|---|
+| Aachen with a reach of 400 m, and 100,000 premises with one of 40 | 0.5 and 1 | The checker's duals; the thread that watches memory |
+| 100,000 and 300,000 premises with a longest route | 0.5 | Reading, cuts, crossover |
+| 146 protected towns on 97,000 vertices | Under 0.5 | |
+| Prince Edward Island with capacities | Under 0.5 | |
+| A million premises by areas | 4.5 | Writing each area's file for the checker. A bookmark took 4, and cutting the areas out 3.5 |
+
+Each `solve` ended within half a second of its limit. The million's are single passes over the map, so they grow with it and shrink with the threads. Its run did not get past the first areas.
