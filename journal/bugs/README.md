@@ -53,6 +53,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A familiar heading silenced the questions about a file](a-familiar-heading-silenced-questions.md) | Fixed |
 | [Forbidding the road beyond a bridge joined the road before it to that bridge](a-forbidden-road-joined-a-bridge.md) | Fixed |
 | [A variant still cut a road where a forbidden side road had met it](a-forbidden-side-road-left-its-junction.md) | Fixed |
+| [A forced cable took 5 cm of another duct](a-forced-cable-took-a-speck-of-its-neighbour.md) | Fixed |
 | [A forced route was paid for beside its built cable](a-forced-route-left-its-built-cable.md) | Fixed |
 | [A plan for one site forgot that site's built drop](a-free-dead-end-hid-a-plans-only-drop.md) | Fixed |
 | [A gnomonic system had two meanings](a-gnomonic-system-had-two-meanings.md) | Fixed |

@@ -12,7 +12,7 @@ Class 1. Fixed. Found by the law that a plan which is given back costs only its 
 **Fix.** A site within 20 cm of built cable needs no drop, whoever built that. Lines that touch at a road are linked whatever else joins them. Where a plan's copies turn from one line of a layer to another, both get a corner there (`import/joints.rs`).
 
 **What failed.** To seek the links a second time, without the plan's trench, mended two of the five. To link all rented ducts that touch mended the rest, and then 5 of 2,000 further seeds failed.
-Those had free ducts, or a joint that no import of the layer would make. Only the plan knows of such a one. Two in 5,000 then had a drop of just over 20 cm that was rounded to just under, so the limit has 3 cm to spare.
+Those had free ducts, or a joint that no import of the layer would make. Only the plan knows of such a one. Two in 5,000 then had a drop of just over 20 cm that was rounded to just under, so the limit has 3 cm to spare. One in 3,000 then lay on that new limit, so a site that was served has 3 cm more.
 
 **Test.** `a_plan_that_is_given_back_costs_only_its_rent` in `maps/tests/imports/laws/quarters.rs` has those seeds.
 

@@ -13,6 +13,8 @@ The whole way to a road is still kept for a plan with no cable. A district canno
 
 To ask only off the roads was not enough: at seed 10633 two buildings overlap on a road, and share a spot only on the trench there.
 
+The first build made a layer of sites pass for one with cables, so it no longer went with its own, and was refused. Kept duct is now set apart before they are paired.
+
 **Test.** `rented_duct_that_is_tapped_at_an_exchange_is_kept` in `maps/tests/imports/laws/quarters.rs`, also with a longest route, and the county with tapped ducts in `pieces.rs`.
 The laws' villages had duct only in their roads, so none could show this. A fifth of them now have it in the fields too, which found [the next bug](a-layer-took-a-plans-joints-away.md).
 

@@ -23,6 +23,13 @@ pub struct Customer {
     is_exchange: bool,
 }
 
+/// Of one file.
+pub struct Earlier {
+    pub customers: Vec<Customer>,
+    /// The others follow, and are only duct that it taps. A layer of sites may have those too.
+    pub own_cables: usize,
+}
+
 /// Where a plan's cables end.
 #[derive(Default)]
 struct End {
@@ -59,28 +66,33 @@ impl Customer {
     }
 }
 
-/// `cables`, `statuses` and `customers` are those of each file.
+/// `cables`, `statuses` and `earlier` are those of each file.
 pub fn mark(
     sites: &mut [Site],
     cables: &[Vec<(Geometry, Feature)>],
     statuses: &[Vec<Status>],
-    mut customers: Vec<Vec<Customer>>,
+    earlier: Vec<Earlier>,
     reach: Option<f64>,
 ) -> Result<(), Crowded> {
     mark_opened(sites, cables.iter().flatten().zip(statuses.iter().flatten()))?;
+    let (cables, mut customers): (Vec<_>, Vec<_>) = (cables.iter().zip(earlier))
+        .map(|(all, own)| {
+            (if own.customers.is_empty() { &all[..] } else { &all[..own.own_cables] }, own.customers)
+        })
+        .unzip();
     let has_sites = Vec::from_iter(customers.iter().map(|own| !own.is_empty()));
     customers.iter_mut().for_each(|own| own.retain(|site| !site.is_exchange));
     let dark = Vec::from_iter(cables.iter().zip(statuses).map(|(own, statuses)| dark_ends(own, statuses)));
     let without_sites = Vec::from_iter((0..cables.len()).filter(|&file| customers[file].is_empty()));
-    let apart = Apart::new(without_sites.iter().map(|&file| (&cables[file][..], &dark[file])));
+    let apart = Apart::new(without_sites.iter().map(|&file| (cables[file], &dark[file])));
     let alone = cables.iter().zip(&customers).filter(|own| own.0.is_empty() && !own.1.is_empty());
     let mut alone = Vec::from_iter(alone.map(|(_, own)| own));
     // A first phase may have only dug towards its customers.
     let names_none =
         |ends: &Option<Ends>| ends.as_ref().is_some_and(|ends| ends.values().all(|end| !end.is_named));
-    let serves_none = |file: usize| has_sites[file] && names_none(&ends(&cables[file]));
+    let serves_none = |file: usize| has_sites[file] && names_none(&ends(cables[file]));
     let parts = without_sites.into_iter().filter(|&file| !serves_none(file));
-    let mut parts = Vec::from_iter(parts.map(|file| &cables[file]));
+    let mut parts = Vec::from_iter(parts.map(|file| cables[file]));
     // One plan's cables may be in several files.
     let whole =
         (parts.len() > 1 && alone.len() == 1).then(|| ends(parts.iter().copied().flatten())).flatten();

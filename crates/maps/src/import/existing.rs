@@ -1,6 +1,6 @@
 //! What is there already: layers of cable, and earlier plans.
 
-use super::customers::Customer;
+use super::customers::{Customer, Earlier};
 use super::{inherited, joints};
 use crate::ImportError;
 use crate::earth;
@@ -26,8 +26,8 @@ use std::collections::BTreeSet;
 /// Of one file.
 pub type Cables = Vec<(Geometry, Feature)>;
 
-/// Its cables, and its sites if it is a plan.
-pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, Vec<Customer>), ImportError> {
+/// Its cables, and what it tells of sites if it is a plan.
+pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, Earlier), ImportError> {
     let has_only_sites = file.layer.is_some_and(|layer| layer.eq_ignore_ascii_case("sites"));
     // A plan may come without its sites.
     let read_sites = || {
@@ -57,13 +57,14 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
         Some(duct) => BTreeSet::from([duct.into_bytes()]),
         None => ducts.map_err(|fault| ImportError::in_file(file.file.name, fault))?,
     };
+    retain(&mut cables, |(_, cable)| !is_dropped(&cable.attributes.fields()));
+    let own_cables = cables.len();
     for duct in &ducts {
         let duct = Source { bytes: duct, ..file.file }.into();
         cables.extend(Reader::plain(reader.budget).read_near(&duct, Purpose::Cables, region)?);
     }
     let customers = sites.into_par_iter().filter_map(Customer::of).collect();
-    retain(&mut cables, |(_, cable)| !is_dropped(&cable.attributes.fields()));
-    Ok((cables, customers))
+    Ok((cables, Earlier { customers, own_cables }))
 }
 
 /// Of each of a file's cables.

@@ -83,15 +83,18 @@ pub fn find<'a>(
         report.add(kind, &format!("site {}", site.id), detail, site.at);
     }
     // A drop of a few centimetres becomes one node once it is built, so a site that near to built cable needs none.
-    let is_built = |foot: &mut Tap| {
+    // One that was served has some more to spare, or rounding would take it across that limit.
+    let is_built = |foot: &mut Tap, site: &Point| {
+        let most = TOUCH_METRES + ROUNDING_METRES * if site.was_served { 2.0 } else { 1.0 };
         let role = streets.way_of(foot.spot.piece).role;
         (role == Role::ExistingDrop || role == Role::Existing && streets.spares_buildings)
             && foot.metres > 0.0
-            && foot.metres <= TOUCH_METRES + ROUNDING_METRES
+            && foot.metres <= most
     };
     if streets.has(Role::ExistingDrop) || streets.has(Role::Existing) {
-        all.par_iter_mut()
-            .for_each(|taps| taps.rim.extend(taps.feet.extract_if(.., is_built).map(|foot| foot.spot)));
+        all.par_iter_mut().zip(points).for_each(|(taps, site)| {
+            taps.rim.extend(taps.feet.extract_if(.., |foot| is_built(foot, site)).map(|foot| foot.spot))
+        });
     }
     let mut access = Vec::with_capacity(all.len());
     // Each chunk's taps are gone before the next one's nodes are there.

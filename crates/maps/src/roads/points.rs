@@ -14,6 +14,8 @@ pub struct Point {
     pub is_building: bool,
     /// See [`Site::stays`].
     pub stays: bool,
+    /// By an earlier plan.
+    pub was_served: bool,
 }
 
 impl Point {
@@ -46,6 +48,7 @@ pub fn of(sites: &[Site]) -> (Vec<Point>, Vec<usize>) {
         demand: site.demand(),
         is_building: site.is_building,
         stays: site.stays,
+        was_served: site.is_connected,
     };
     let own = Vec::from_iter((0..sites.len()).filter(|&site| point_of[site] == site));
     let mut points = Vec::from_par_iter(own.into_par_iter().map(|site| point(&sites[site])));
@@ -59,6 +62,7 @@ pub fn of(sites: &[Site]) -> (Vec<Point>, Vec<usize>) {
         point.demand = point.demand.take().zip(site.demand()).map(|(one, other)| together(one, other));
         point.is_building |= site.is_building;
         point.stays |= site.stays;
+        point.was_served |= site.is_connected;
     }
     (points, point_of)
 }

@@ -143,7 +143,7 @@ impl Routes<'_> {
                 legs(&course.polyline).filter(|_| course.is_exact).for_each(|leg| _ = open.remove(&leg));
                 cable.push(course);
                 if open.is_empty() {
-                    return cable;
+                    return self.with_specks_in_line(cable, courses);
                 }
             }
         }
@@ -162,6 +162,24 @@ impl Routes<'_> {
                 && ends(course).iter().all(|end| loose.contains(end))
         };
         cable.extend(courses.iter().filter(fills_a_gap));
+        cable
+    }
+
+    /// Two lines that part at a sharp angle have their first centimetres in common. Of such twins, this takes the one that leads on.
+    fn with_specks_in_line<'a>(&self, mut cable: Vec<&'a Course>, courses: &'a [Course]) -> Vec<&'a Course> {
+        let ends = |course: &Course| self.draft.edges[course.edge].ends;
+        let shape = |course: &Course| BTreeSet::from_iter(legs(&course.polyline));
+        for place in 0..cable.len() {
+            let own = cable[place];
+            if own.is_exact && earth::length(&own.polyline) <= LEAST_METRES {
+                let others = cable.iter().filter(|other| other.edge != own.edge);
+                let others = BTreeSet::from_iter(others.flat_map(|other| ends(other)));
+                let loose =
+                    |course: &&Course| ends(course).iter().filter(|end| !others.contains(end)).count();
+                let twins = courses.iter().filter(|other| other.is_exact && shape(other) == shape(own));
+                cable[place] = [own].into_iter().chain(twins).min_by_key(loose).unwrap_or(own);
+            }
+        }
         cable
     }
 

@@ -1,6 +1,6 @@
 //! To force a cable of the best plan, or to ban what it does not use, costs nothing. A ban removes what was named, and no more.
 
-use super::village::{cables, course, number, place, site, street, villages};
+use super::village::{WITH_FIELDS, cables, course, number, place, planned, site, street, villages};
 use crate::town::{Solved, Town, area, dataset, layer, line, lines, point, variant};
 use serde_json::{Value, json};
 
@@ -184,7 +184,8 @@ fn to_force_a_cable_of_the_best_plan_costs_nothing_without_that_plan_or_asks_for
 
 #[test]
 fn the_plans_own_twin_is_forced_beside_another_change_too() {
-    for (seed, _, plan) in villages(60) {
+    // In the last, two ducts have 5 cm in common.
+    for (seed, _, plan) in villages(60).chain([planned(WITH_FIELDS + 10_014)]) {
         for (polyline, cable) in cables(&plan) {
             let change = json!({"force": [course(&polyline)], "site": ["far@49,9=skip"]});
             assert_eq!(plan.what_if(change).cost, plan.cost, "seed {seed}: {cable}");

@@ -22,8 +22,8 @@ fn layer_of(plan: &Solved, kind: &str) -> Vec<u8> {
 #[test]
 fn a_plan_that_is_given_back_costs_only_its_rent() {
     // These lost a joint between two ducts, or a drop of a few centimetres.
-    let known =
-        [334, 403, 542, 855, 950, 1054, 1626, 1842, 2399, 2674, 6678, 7464].map(|own| WITH_FIELDS + own);
+    let known = [334, 403, 542, 855, 950, 1054, 1626, 1842, 2399, 2674, 6678, 7464, 21211]
+        .map(|own| WITH_FIELDS + own);
     let all = villages(150).chain(known.into_iter().chain([2591, 10633]).map(planned));
     for (seed, town, plan) in all.filter(|(_, _, plan)| !cables(plan).is_empty()) {
         let mut sites: Value = serde_json::from_slice(&town.sites).unwrap();
@@ -304,6 +304,9 @@ fn assert_a_duct_at_an_exchange_is_kept(tariffs: &'static str) {
         let first = town.plan();
         first.assert_costs(717.2);
         Town { more_existing: Some(first.geojson.clone()), ..town.clone() }.plan().assert_costs(0.0);
+        let [existing, more_existing] = ["cables", "sites"].map(|kind| Some(layer_of(&first, kind)));
+        let tariffs = Some("class,price\nconnection,500\nexisting,2\n*,10");
+        Town { existing, more_existing, tariffs, ..town.clone() }.plan().assert_costs(0.0);
         for existing in [layer_of(&first, "cables"), first.geojson, first.geopackage] {
             assert_eq!(Town { existing: Some(existing), ..town.clone() }.plan().cost, 0.0, "dug again");
         }
