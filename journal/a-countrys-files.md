@@ -147,6 +147,8 @@ The instance, the GeoPackage and the bill are the same, byte for byte. The chang
 | A rate is held against the skew of its line only if it fails without | 5% of a plan |
 | One thread takes a batch of roads or drops while the others make the next (`parallel::pipe`), and passes over all sites use all threads | About half of an import's 2.5 serial seconds. This came after the run at full size |
 
+From Python, a `Study` of a million premises with no rule and a limit of 10 s took 26 s on those three cores, and its GeoPackage 13. Python itself held 0.9 GB, since it reads every edge. Ten million were not tried.
+
 **A plan is checked piece by piece** (`proof/piecewise.rs`). Peeling its leaves gives each vertex the edge that it hangs by, so an edge of the file finds its like with no sorting and no table. It takes 26 bytes a vertex, and no graph.
 A text, a file with rings or candidate exchanges, and a list with a cycle still go to the check of the whole. A test holds the two against each other on 2,400 altered answers.
 
