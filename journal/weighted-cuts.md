@@ -65,7 +65,10 @@ Each had a plan within 1% of its last after 2 s, and took under 1.2 GB.
 Leipzig had become slower. Four starts each sharpened a whole LP there, so a region's now share one. That was not timed on 32 cores again. Three threads, which have one start, reach 0.1% in 86 s, so in under 260 of processor, where four had needed 294.
 
 **Twelve fresh requests** had 1 to 17 exchanges, 0.9 to 15 km, revenues, ducts, reaches and both kinds of `--too-far`. After 30 s on one thread five were proved, and four more were within 0.06%.
-Two with a reach had 0.11% and 1.3%, and the second had 0.07% after 200 s. The last is below.
+Two with a reach had 0.11% and 1.3%, and the second had 0.07% after 200 s. The last was **8.3% open after 200 s**, as it had been before these changes: Andorra with its ducts, one exchange, 15 km and `--too-far serve`.
+
+Larger margins changed not one digit there, which gave it away. The values joined at most 34 sites to the exchange, so none seemed late, and no route cut was ever tried. The likely cause is that a cycle in free duct feeds the valley, and moves a few metres on when it is cut.
+Giving four stranded sites 2,000 nested directed cuts a round gained nothing. **Trying them for route cuts brought it to 0.14% in 45 s** on two threads, and it was still closing. That change came after the runs on 32 cores.
 
 ## What lost
 
@@ -82,7 +85,4 @@ Two with a reach had 0.11% and 1.3%, and the second had 0.07% after 200 s. The l
 ## What is left
 
 - Independent places still multiply. A tree's last five levels are the same few halves of the plain problem, again and again. Cuts on halves, as [rings](zero-half.md) have, would take them out.
-- **Andorra with its ducts, one exchange, 15 km and `--too-far serve` stays 8.3% open** after 200 s on one thread. It had 8.5% after 30 s before these changes too. Its LP is a little above the plain optimum, and its values join next to no site to the exchange.
-  So no site seems late, and no route cut is ever tried. The likely cause is that a cycle in free duct feeds the valley, and moves a few metres on when it is cut. Giving four stranded sites 2,000 nested cuts a round gained nothing.
-  Steps turn a street round by a link at a time, so a street as one column may be needed. Whether the plan is poor too is not known.
 - With a reach the LP needs twenty rounds to come to the plain bound, since it starts from nothing.

@@ -1,4 +1,4 @@
-//! The sites that the LP seems to serve too late, each with by how much. Only those count that are later than all beyond them.
+//! The sites that the LP seems to serve too late, each with by how much. Those that are no later than one beyond them are left out.
 
 use crate::network::{FAR, Frontier, NONE, Network, Vertex};
 use crate::tuning::SUPPORT;
@@ -57,7 +57,12 @@ pub fn in_random_forest(network: &Network, values: &[f64], seed: u64) -> Vec<(Ve
             }
         }
     }
-    routes.latest(network)
+    // In free duct a cycle can feed a whole valley for many rounds. Its sites have no route at all.
+    let is_stranded =
+        |&site: &Vertex| routes.known[site as usize].0 == FAR && network.point(site).is_required;
+    let stranded =
+        Vec::from_iter(network.sites().filter(is_stranded).map(|site| (site, network.point(site).shortest)));
+    [routes.latest(network), stranded].concat()
 }
 
 impl Routes {
@@ -82,4 +87,16 @@ impl Routes {
         }
         sites
     }
+}
+
+#[test]
+fn a_site_that_only_a_cycle_feeds_is_tried() {
+    let text = "SECTION Graph\nNodes 4\nEdges 4\nE 1 2 9\nE 2 3 0\nE 3 4 0\nE 4 2 0\nEND\n\
+        SECTION Terminals\nTerminals 1\nRootP 1\nT 4\nEND\nSECTION Routes\nLimit 9\nL 1\nL 1\nL 1\nL 1\nEND\nEOF\n";
+    let file = steiner::Instance::read(text.as_bytes()).unwrap();
+    let network = Network::new(&file, file.routes().unwrap());
+    let mut values = vec![1.0; network.links.len()];
+    assert_eq!(in_random_forest(&network, &values, 0), []);
+    values[network.ways_out(0)[0] as usize] = 0.0;
+    assert_eq!(in_random_forest(&network, &values, 0), [(network.sites().next().unwrap(), 2)]);
 }
