@@ -6,7 +6,7 @@ Figures are single runs on one thread of a busy machine, unless they say otherwi
 
 ## The census
 
-Of the 487 exchanges' areas, about 40 have over 12,000 sites. Most of those are proved in 2 to 10 s, and so is one of 40,825. Seven are hard. One of 27,317 took 117 s, and those of 56,101 and 100,535 did not close.
+About 30 areas have over 12,000 sites. Most of those are proved in 2 to 10 s, and so is one of 40,825. Seven are hard. One of 27,317 took 117 s, and those of 56,101 and 100,535 were open when we stopped them.
 
 | Suspect | What the traces showed |
 |---|---|
@@ -50,6 +50,23 @@ Sixteen and forty eliminations were no better than six, on one area. Item 4 was 
 They also break the doubt up where it really is loose. With no cells at all, the area of 56,101 was proved 49 to 59 s after its first pass began, in four runs with other settings. With cells the best had been about 100, and 29 of the trial's 31 solves stayed open.
 On the area of 100,535 they took the gap from 252,000 to 90,000 in 250 processor seconds, of which the tree gave 45,000.
 
+## Where it stands
+
+Single runs, verified, on one thread. The first five rows are the areas that the settings were chosen on, and no fresh country was tried.
+
+| Seconds to a proof | Before | After |
+|---|---|---|
+| 27,317 sites | 117 | 22 |
+| 38,688 | Not timed | 57 |
+| 44,244 | Not timed | 51 |
+| 56,101 | Open at 114 | 85 |
+| 100,535, on two threads | Open | Open after 900 processor seconds, by 2,500 |
+| 21,804 and 40,825, which are easy | 2.1 and 5.3 | 2.2 and 6.0 |
+| `area-18000` and `area-31000` | 12.1 and 19.3 | 11.9 and 21.2 |
+| 100,000 premises: `scorched`, `footprint` and `ducts` | 33, 28 and 22 | 27, 26 and 22 |
+
+A country of 300,000 premises, solved whole on three threads, was still open after 300 s. Its last pass had left 31, and two merges had taken a third of the time.
+
 ## What lost
 
 None of these was committed.
@@ -70,4 +87,4 @@ None of these was committed.
 
 - **Neighbouring searches still block each other.** Each leaf solves all of its place again, so a search's charges freeze its whole core, though its splits move only a part of it. A neighbour then finds ties everywhere in there, and grows into it.
   The gains of four vertices in one cell nearly added up, so searches that kept to their splits' own surroundings would not need to multiply. Charges as rows with a multiplier of their own would do the same.
-- A merge still drops the smaller search.
+- A merge still drops the smaller search. Late in a large area, a gap of a few thousand or less then costs minutes. Negotiating should be tried again there: the trial had few such merges.
