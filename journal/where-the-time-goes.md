@@ -1,6 +1,6 @@
 # Where the time goes
 
-Three runs on 900 cores, each with its limit, its phases and its tail. [What stands in the way](#what-stands-in-the-way) is at the end.
+Four runs on 900 cores, each with its limit, its phases and its tail. [What stands in the way](#what-stands-in-the-way) is at the end.
 
 **The questions.** On 32 cores the quarter's 40 jobs share four machines' worth of cores with the client and the links, and a country has one machine's memory. So only separate machines can say:
 
@@ -242,19 +242,125 @@ From then on 36 areas were open, and they held a quarter of the gap. Planners pe
 | [`submit` waited for a machine that had lost power](bugs/submit-waited-for-a-machine-that-had-rebooted.md) | It never returned, though the job ended | The first mend was 75 s late, as the fourth run showed |
 | A deputy took over from a live planner | The planner's protocol thread ran up to a second late, amid 1,700 short tasks and a new tree. The rehearsal in hand was repeated | [Two causes](bugs/a-busy-planner-lost-its-job-to-its-deputy.md), both mended for the fourth run |
 
+## The fourth run
+
+**The questions.** First on 24 machines in the first site, which has leaves and relays, and a few in each other: does the file now cross at once, is a deputy ready when its planner dies, and does `submit` outlast its peer's power cut? No process on one machine can lose power.
+Then at full size: what do ten million premises take under one clock, and does their time fall from 100 cores to 900?
+One machine of 32 idle cores is asked what 30 peers of one thread gain on a million premises, and what a death costs them.
+
+All of it took about 370 core-hours. **Each figure is one run.**
+
+### First, on 28 and 36 machines
+
+The country had been used for tuning. [The file's way and the planner's thread](feeding-a-fleet.md#the-files-first-steps) had been mended.
+
+| Asked | Found |
+|---|---|
+| The file | With a longest route it was acknowledged 50 s after its check. The links need 39 |
+| The planner's power cut | Its deputy went on 1.5 s later, and the job was at 0.3% 105 s after its check |
+| The first peer's power cut, during its check | `submit` went to the next peer [only after 75 s](bugs/submit-waited-for-a-machine-that-had-rebooted.md). Once mended, the cut cost 19 s in all, of which 10 were the work that was lost |
+| With no rule | The first areas were posted at 80 s, for 97, and the gap was 0.038% at 134 s |
+| Areas at once, with no first rehearsal | Worse: the same gap came 90 s later. It was undone |
+| Cities' second attempts | Half began from nothing. [That was mended](feeding-a-fleet.md#a-tasks-home), and on 111 machines 6 of 51 later attempts did |
+
+### Under one clock
+
+The country is of a fresh seed. About every 20 s a random machine lost power and its disk, but for the three that the client knew. The client had eight cores with no AVX-512. It ran `import`, and then `submit --wait --gap 0.3% --gpkg --bill --json`.
+
+**With no route over 20 km, ten million premises took 386 s from the files to the GeoPackage, at 0.295%. The target is 600.** On 111 machines the planner was wiped too, at 231 s. The build is f9f6270f with the change of d650bcaa.
+
+| Seconds from the start of `import` | 111 machines, 888 cores | 12 machines, 96 cores |
+|---|---|---|
+| Imported | 108 | 101 |
+| Uploaded and checked | 156 | 160 |
+| Acknowledged | 207 | 223 |
+| The deputy has parsed the file | 221 | 234 |
+| Passes end | 192, 206, 218, 244 | 297, 328, 360, 389 |
+| The job ends, at 0.3% | **253** | **408** |
+| The GeoPackage, of 5.8 GB, the bill and the answer are written | **386** | **497** |
+| `gridwise check` has passed the plan | 402 | 506 |
+| Bytes between sites, against two copies | 1.45 times | 3.0 times |
+| The planner's or its deputy's peak memory, and the largest helper's | 19 and 2.3 GB | 19 and 2.0 GB, since their last wipes |
+
+`check` saw the plan, its cost and its routes. The bound is the one that the fleet's checker passed, since no certificate was kept.
+
+**So the time does fall from 100 cores to 900, but nine times the cores solve only 2.6 times sooner,** in 97 s for 248. A district's task is a megabyte each way, so nearly all run in the first site, which had 296 cores for 32.
+The small fleet also lost a machine of its twelve as often as the large one lost one of 111. Of the 386 s, 289 are on one machine: the import, the check and the drawing.
+
+The planner's death cost about 12 s: its deputy took over within 2 s, and repeated the pass in hand. A death in the first 65 s after the check would have waited for the deputy's parse.
+When the job was acknowledged, each of the first site's links had carried about 254 MB.
+
+### With no rule
+
+**Ten million premises were 0.044% open after five minutes on 888 cores, and 0.030% on 96. The target of 0.01% is missed, and more machines were worse.** The build is 7fe069fd with that change. Both plans passed `check`.
+
+| Seconds from `submit` | 111 machines | 12 machines |
+|---|---|---|
+| Checked, and acknowledged | 27, 68 | 30, 69 |
+| The first areas are posted | 111 | 105 |
+| The gap is 0.06% | 166 | 215 |
+| The gap at 312 s | 0.044% | 0.030% |
+| Of which the areas' own gaps are | 0.0003% | 0.006% |
+| Bytes between sites, against two copies | 1.7 times | 2.9 times |
+| The largest peers' memory | 13 GB | 15 GB |
+
+**The areas were done, and the borders held the gap.** In both runs the second rehearsal never ended, so no area was cut out again at its prices. On 111 machines it had 25 rounds in 180 s, of a few hundred windows each.
+A round's windows took 1 to 5 s, and the planner's own steps between two took as long again. The large fleet had also begun with smaller areas, and so with more borders.
+
+### Beside a country
+
+One client read the country's status about once a second, and submitted a tiny job every third time, at peers of the first site. Each time includes the command's start.
+
+| In the four runs above | Count | Median, s | The slowest in each, s | Refused |
+|---|---|---|---|---|
+| `status` | 844 | 0.08 to 0.11 | 0.91 to 1.51. The third slowest took 0.20 to 0.47 | None |
+| `submit --wait` of a tiny job | 391 | 0.17 to 0.21 | 0.37 to 0.60 | None |
+
+The target of 1 s for a job is met, and that of 0.3 s for the slowest 1% of reads is not.
+
+### Two quarters
+
+Each ran twice on the 111 machines, on the two builds above. All 80 trees of the second pair passed `check`.
+
+| | Acknowledged | 36 maps proved | All 40 | The last |
+|---|---|---|---|---|
+| With no death | 8.2, 7.3 | 10.3, 9.1 | **16.9, 42.5** | `aachen-reach100`, in 14 and 41 s of its own |
+| With one about every 10 s | 8.5, 10.3 | 9.0, 10.3 | **13.4, 17.5** | `drops-demanding` in 11 s, and `aachen-reach100` in 16 |
+
+### A million premises on 30 peers
+
+The peers had one thread each and shaped links, on 32 idle cores. The country had been used for tuning, and the build is 34872ef6's but for a detail of the file's way.
+
+| | Seconds to 0.01% | MB between sites, where two copies are 76 | The largest peer, and the median, MB |
+|---|---|---|---|
+| 30 peers | 63, 46 | 148, 146 | 2,725 and 437; 1,894 and 492 |
+| The busiest is wiped at 20 and 40 s | 46 | 142 | 2,555 and 502 |
+| Three peers | 148 | 137 | 2,856 and 1,468 |
+
+**The target of 150 s is met, and that of seven times three peers is not: it is 2.3 to 3.2 times.** In the faster run one merged area of 93,000 sites took one thread 31 s, and no useful bound came before it.
+Only the planner and its deputy pass 2 GB.
+
+### The check of a country's file
+
+A profile of ten million premises on four cores showed two wastes, both in the checker's own reading, which a first bound waits for.
+
+| | Processor seconds, of about 50 |
+|---|---|
+| It made its plain graph, of which a bound by areas needs only the offset. That bound is now added up without it | About 35 |
+| It looked both ends of each edge up in a tree of the groups | 3.5 |
+
+Neither was timed by itself. The planner's peak with no rule fell from 15.5 to 12.8 GB, beside other changes.
+
+The solver's parse was left alone. It takes 13 s there, and 24 more with a longest route, where the solver and the checker each search for all shortest routes on one thread.
+To skip the unused model would save about 8 s, but the model is what finds that a file's tolls overflow, and no cheap bound on them holds for a country.
+
 ## What stands in the way
 
 | Of | What | The measurement |
 |---|---|---|
-| A quarter in 10 s | One LP cannot leave its machine, [since its steps must meet](root-threads.md) | `drops-demanding` takes 13 to 15 s on eight cores, and begins at 2 s |
-| Its acknowledgement in 7 s | The client's check comes first, and then the links are full | 8.6 and 9.4 s |
-| A country at 0.01% in 5 minutes | The planner's own steps on eight cores, and then a few dozen hard areas | 97 s pass before the first area. Eighteen machines had 0.030% at 282 s on another country, so 93 more buy little |
-| A country with a longest route | Steps on one machine: the import, the parse and the drawing | 306 of the 461 s. A pass takes 15 to 35 s, nearly all in one site |
+| A quarter in 10 s | One LP cannot leave its machine, [since its steps must meet](root-threads.md) | `drops-demanding` takes 11 to 15 s on eight cores, and begins at 2 s |
+| Its acknowledgement in 7 s | The client's check comes first, and then the links are full | 7.3 to 10.3 s |
+| A country at 0.01% in 5 minutes | Rehearsals, whose rounds wait for the planner's own steps on eight cores | 111 s pass before the first area, and the second rehearsal outlasts the run |
+| A country with a longest route, sooner | Steps on one machine: the import, the parse and the drawing | 289 of the 386 s |
 
-So [areas with no planner](no-planner.md) would not pay yet. They would spread neither the parse nor a hard area.
-
-## The fourth run
-
-**The questions.** First on 24 machines in the first site, which is the fewest that has leaves and relays, and two in each other: does the file now cross at once, is a deputy ready when its planner dies, and does `submit` outlast its peer's power cut? No process on one machine can lose power.
-Then at full size: what do ten million premises take under one clock, and does their time fall from 100 cores to 900?
-One machine of 32 idle cores is asked what 30 peers of one thread gain on a million premises, and what a death costs them.
+[Areas with no planner](no-planner.md) would not spread the parse or a hard area. But borders that settle by themselves are now what a plain country lacks.
