@@ -304,7 +304,7 @@ When the job was acknowledged, each of the first site's links had carried about 
 | Bytes between sites, against two copies | 1.7 times | 2.9 times |
 | The largest peers' memory | 13 GB | 15 GB |
 
-**The areas were done, and the borders held the gap.** In both runs the second rehearsal never ended, so no area was cut out again at its prices. On 111 machines it had 25 rounds in 180 s, of a few hundred windows each.
+**The areas were done, and the borders held the gap.** In both runs the second rehearsal never ended, so no area was cut out again at its prices. On 111 machines it had 24 rounds in 180 s, of a few hundred windows each.
 A round's windows took 1 to 5 s, and the planner's own steps between two took as long again. The large fleet had also begun with smaller areas, and so with more borders.
 
 ### Beside a country
