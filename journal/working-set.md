@@ -34,6 +34,9 @@ Single runs on one thread are on a machine so busy that the same work took from 
 | A settled leaf is not tightened again in each pass. A split is kept if both sides gain 5%. A search's budget grows with its leaves | With the last row, `city1-reach200` went from 54 s to 30 or 40. Real cities have too few leaves to show it |
 | A check of the bound counts the leaves in its work | It had been 8 s of those 54. Not timed alone |
 
+All together, on an idle EPYC against 80ce878d, eight requests on real cities took 4.2 s for 5.0 on eight threads, as a geometric mean of two runs each. The worst run was 16.2 s for 10.9.
+On one thread they took 5.0 to 13.4 s, for 6.1 to 23.2. Utrecht was proved in 151 s on one busy thread, before the last changes. **On 32 threads it was still open at 60 s,** in the only run, which had no longer limit.
+
 ## What lost
 
 None of these was committed. Each was a few lines.
@@ -53,4 +56,5 @@ None of these was committed. Each was a few lines.
 
 - **Invented cities at 200 m are still a search of dozens of leaves,** at 2 s a split. Of four, one is proved in 30 s on one thread. The second was 0.017% open at 150 s, and the others further off.
 - **Leaves could go to idle peers.** That was not built. A visit's graph is about 12 MB and a leaf 2 MB, for 0.8 s of work, and a third of the time is outside the leaves. We expect a factor of two from five helpers.
+- **[Strong branching](dense-areas.md) should be used here too.** It took those eight requests from 4.2 s to 3.6 on eight threads, and the worst run to 10.6. It came too late to be tried on one thread or on a region.
 - The last check goes through the leaves on one thread, which is 7 s of Utrecht's 64.

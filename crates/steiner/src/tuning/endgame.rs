@@ -77,8 +77,8 @@ pub(crate) const PLACE_SCALED_DUAL_SHARE: f64 = 3.0;
 pub(crate) const PLACE_SCALED_CREEP: f64 = 1e-3;
 /// A larger place is split only once a better tree has been sought there in vain.
 pub(crate) const CASES_MOST_UNRIPE_ROWS: usize = 2000;
-/// With a reach that search costs as much as a split, and on a mesh each round of sweeps has had one.
-pub(crate) const CASES_MOST_ROWS_SPLIT_AT_ONCE: usize = 20_000;
+/// With a reach that search costs as much as a split.
+pub(crate) const CASES_MOST_UNRIPE_ROWS_OF_A_REACH: usize = 20_000;
 /// The work of a visit's splits, for each edge of the whole graph and at least. It is about that of the rest of a pass.
 pub(crate) const CASES_WORK_PER_EDGE: u64 = 2000;
 pub(crate) const CASES_LEAST_WORK: u64 = 200_000_000;

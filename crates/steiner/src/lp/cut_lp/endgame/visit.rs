@@ -12,7 +12,7 @@ use crate::lp::digraph::Arc;
 use crate::lp::place::{Set, for_each_chain};
 use crate::lp::row::Row;
 use crate::tuning::{
-    CASES_MOST_ROWS_SPLIT_AT_ONCE, CASES_MOST_UNRIPE_ROWS, CASES_TOLERANCE, CELL_MOST_ROWS,
+    CASES_MOST_UNRIPE_ROWS, CASES_MOST_UNRIPE_ROWS_OF_A_REACH, CASES_TOLERANCE, CELL_MOST_ROWS,
     ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE, STREETS_CASES_TOLERANCE,
 };
 use rustc_hash::FxHashMap;
@@ -43,8 +43,8 @@ impl Small<'_> {
     }
 
     fn may_split(&self, goal: Goal) -> bool {
-        let is_at_once = self.whole.relaxation.has_long_chains() || self.whole.relaxation.digraph.is_swept;
-        let most = if is_at_once { CASES_MOST_ROWS_SPLIT_AT_ONCE } else { CASES_MOST_UNRIPE_ROWS };
+        let has_reach = self.whole.relaxation.has_long_chains();
+        let most = if has_reach { CASES_MOST_UNRIPE_ROWS_OF_A_REACH } else { CASES_MOST_UNRIPE_ROWS };
         let awaits_cells = self.whole.relaxation.has_taps()
             && self.place.core.search.is_none()
             && self.place.rows.len() > 2 * CELL_MOST_ROWS;
