@@ -648,3 +648,14 @@ These are the changes from 550fb3df to 0f3d04a4. A model that wrote none of them
 | Districts' sealed cuts, now tallies | Outdated | Yes: it holds the sum against brute force |
 | A few `Bing` among blanks under `source` | No | It now wants a refusal, which is safer. Half a column of them still needs no flag |
 | Python's Ed25519 and BLAKE3 | Their code is gone | Yes for signatures. The vectors of BLAKE3 went with it |
+
+## After 9fd6a4af
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| A patch may be 16 bytes longer than its tree (843358f1) | Outdated: a dense patch is now a frame of zstd, and noise does not pack | Looser by that frame alone. The round trip and the 8 bytes for four flips stay, and a new test wants a large tree in half a message |
+| `test_a_variant_of_pieces_is_attached_in_pieces` | Yes: the page stays with the job that it first showed, so it passed by a race | Yes: every assertion stays, and one is added |
+| The expected failures of the rejected bound, the late file and the tapped duct | Their bugs are mended | Stricter: each must now pass, and the duct in more forms |
+| The three tests of downloads | Moved | Yes, line for line |
+| The forgeries of areas add the file's offset | Outdated: the bound no longer includes it | Yes: the same sum meets the same optimum |
+| A plan that is given back, and the manual's links | No | Stricter: the same villages and pages, and more |

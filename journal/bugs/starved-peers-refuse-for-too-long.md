@@ -8,6 +8,7 @@ As a release build, 54 peers on three cores refused reads for 35 s after a site 
 With the mends below, that run held on three idle cores, on that seed and on 227990630, and refusals ended within 7 s. It still broke P20 in all four runs where other work left it two cores. In one of those, refusals went on for a minute.
 With assertions on, `thin-links` with seed 522992089 refused for 22 s after its blackout. Before the last two mends it was 18 s, in one run each.
 [900 peers on three cores](../detector.md) refused their job, and [216 peers on one disk](../store.md) refused most calls for two minutes. Those two were not played again.
+A new fleet of 30 with about one core can found itself several times, and after six deaths refuse an acknowledged job for 45 s or more. [0.5 and 0.6 both do](../runs/last-check-of-0.6.md#at-aa99bf85), and it is not known whether that needs an operator.
 
 In the simulator, peers that stand still for up to 2.6 s, most of the time, take 22 to 29 s to move a dead keeper's weight. A second loss within that time can cost the quorum.
 

@@ -9,6 +9,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [checks-of-0.6](checks-of-0.6.md) | The promises, the old bugs and the fuzzers, and tries to forge the rules for areas, routes and rings |
 | [second-check-of-0.6](second-check-of-0.6.md) | The same with pieces, districts and the new rings, and this round's promises under faults |
 | [third-check-of-0.6](third-check-of-0.6.md) | The same with capacities and tallies, and a country through the loss of a data centre |
+| [last-check-of-0.6](last-check-of-0.6.md) | The same near the release, with the causes of earlier breaks, losses at the peak, and what old builds stored |
 | [older-suites-beside-0.5](older-suites-beside-0.5.md) | Regions and the small suites on one thread, and the five maps that had become slower |
 | [dense-areas-and-a-quarter](dense-areas-and-a-quarter.md) | Dense areas, 100,000 premises and a quarter on 32 cores, before and after fusion |
 | [ten-million-on-one-machine](ten-million-on-one-machine.md) | A country with a longest route, from its files to its plan |
