@@ -12,7 +12,7 @@ The machine's load was 30 to 350, and the reproducers ran two to a core.
 | The 40 parts, once each from seed 806742344, with upgrades from 0.5 | 104,809 calls, 918 faults and 691,768 cases. 37 held. P59 had no case, and the repeats that make 146 runs were not played |
 | `upgrade` and `upgrade-in-faults` | Broke only P25: a ticket from before the upgrade gets 400, as is meant |
 | `thin-links` | **Broke P20.** After the blackout of 54 peers a job took 17 s to be accepted, and reads were still refused at 15 s. Its three cores were all busy in 11 of those 15 s |
-| The 384 reproducers | 370 held, nine of them with a stolen peer of this commit. The others follow |
+| The 384 reproducers | 371 held, nine of them with a stolen peer of this commit. The others follow |
 | `fuzz_oracle`, from 84700000 and 84710000; `fuzz_solver`, from 84800000 | 936 and 518 files, and nothing wrong |
 | Opening costs with a longest route, from 84900001 | 978 files, and nothing wrong |
 | The simulator, from 28410000000 | 5,000 seeds held before it was stopped |
