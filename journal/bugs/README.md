@@ -6,9 +6,9 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [A ban takes a duct that parts slowly from the road](a-ban-takes-a-duct-that-parts-slowly.md) | Open |
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
-| [A plan's cables alone may pay fees again](cables-alone-may-pay-fees-again.md) | Open |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
@@ -149,6 +149,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
 | [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
 | [Beside a plan's cables alone, `compare` said that every site was dropped](cables-alone-dropped-every-site.md) | Fixed |
+| [A plan's cables alone may pay fees again](cables-alone-may-pay-fees-again.md) | Fixed |
 | [A plan's cables alone pay some fees again](cables-alone-pay-some-fees-again.md) | Fixed |
 | [Exchanges marked `WAHR` or `x` were no exchanges, and `1,200` was 1 where rows leave out their last cells](cells-that-were-still-misread.md) | Fixed |
 | [`check` passed a false gap](check-passed-a-false-gap.md) | Fixed |

@@ -1,13 +1,13 @@
 # A plan's cables alone may pay fees again
 
-Class 1. Open. Found by the laws, in 1 of about 2,000 villages with duct in their fields.
+Class 1. Fixed. Found by the laws, in 1 of about 2,000 villages with duct in their fields.
 
 **Seen.** Given only the layer of cables, the next quarter costs 826.58. Given the whole plan it costs 549.08. The first should have been the same, or refused.
 
-**Cause.** Not found. The difference is five fees of 55.50, so `doubt` in `import/customers.rs` probably misses sites that are served where the plan has no cable.
+**Cause.** An older plan was given too. It had no cable, so it read as a layer of sites. Its one customer was served at `#12`, which was also an end of the newer cables, within 200 m. So `are_of_one_plan` in `import/customers.rs` paired the two, and `doubt` never ran. The first guess, that `doubt` missed sites, was wrong.
 
-**Fix.** None has been tried. Give the whole plan.
+**Fix.** A site with a route of 0 m is served where its plan starts. If one of the cables leads to that end, they are of another plan. The import is then refused, and asks for that plan's sites. A layer that has lost `route_metres` is paired as before.
 
-**Test.** `GRIDWISE_TEST_SEEDS=1000061499..1000061500 cargo test -p gridwise-maps --test imports cables_alone_cost` fails. It has no expected failure yet.
+**Test.** `a_plans_cables_alone_cost_what_all_of_it_does_or_are_refused` has the seed 1000061499.
 
 **Cost.** None.

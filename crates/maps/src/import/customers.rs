@@ -19,6 +19,8 @@ pub struct Customer {
     /// The end of a cable, unless it was not served.
     served_at: Option<String>,
     premises: i64,
+    /// Whether it is served where its plan starts, so that no cable of that plan leads there.
+    is_at_start: bool,
     /// It is then no customer, and only shows that its file has the plan's sites.
     is_exchange: bool,
 }
@@ -61,6 +63,9 @@ impl Customer {
                 .flag("served")?
                 .then(|| fields.text(&["served_at", "site"]).unwrap_or_default()),
             premises: count(&fields, &["premises"]).unwrap_or(1),
+            is_at_start: fields
+                .text(&["route_metres", "route_metr"])
+                .is_some_and(|own| own.parse() == Ok(0.0)),
             is_exchange: fields.flag("source") == Some(true),
         })
     }
@@ -283,7 +288,10 @@ fn are_of_one_plan(customers: &[Customer], ends: &Ends) -> bool {
     // An exchange is in every quarter's plan, so it shows nothing.
     let is_shown = named.peek().is_some()
         || (met.iter().any(|&id| ends[id].is_fed) && served().all(|own| is_there(&own)));
-    is_shown && named.all(|(id, _)| met.contains(id))
+    // A plan with no cable is only a layer of sites, and the next may give an end the same number.
+    let at_start = customers.iter().filter(|own| own.is_at_start);
+    let is_earlier = at_start.filter_map(|own| ends.get(own.served_at.as_ref()?)).any(|end| end.is_fed);
+    is_shown && !is_earlier && named.all(|(id, _)| met.contains(id))
 }
 
 /// A plan's cables alone tell of one customer at an end. They have its id and its wall, but not its name or its middle.

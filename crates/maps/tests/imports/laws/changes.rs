@@ -1,7 +1,7 @@
 //! To force a cable of the best plan, or to ban what it does not use, costs nothing. A ban removes what was named, and no more.
 
 use super::village::{WITH_FIELDS, cables, course, number, place, planned, site, street, villages};
-use crate::town::{Solved, Town, area, dataset, layer, line, lines, point, variant};
+use crate::town::{Solved, Town, area, dataset, degrees, layer, line, lines, point, variant};
 use serde_json::{Value, json};
 
 const TARIFFS: &str = "class,price\ndrop,10\n*,50";
@@ -59,6 +59,18 @@ fn to_ban_a_road_that_the_best_plan_keeps_off_costs_nothing() {
         }
     }
     assert!(bans > 100, "{bans}");
+}
+
+#[test]
+fn a_banned_road_leaves_the_duct_that_parts_from_it_by_a_degree() {
+    for (seed, road) in [(50120, [[110.0, 258.0], [236.0, 268.0]]), (60270, [[247.0, 141.0], [239.0, 279.0]])]
+    {
+        let plan = planned(WITH_FIELDS + seed).2;
+        let banned = plan.what_if(json!({"ban": [course(&road.map(degrees))]}));
+        known::fails("a-ban-takes-a-duct-that-parts-slowly", "the duct went too", || {
+            assert_eq!(banned.cost, plan.cost, "the duct went too");
+        });
+    }
 }
 
 #[test]

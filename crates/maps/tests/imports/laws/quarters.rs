@@ -207,7 +207,9 @@ fn a_plans_cables_alone_pay_no_fee_again() {
 #[test]
 fn a_plans_cables_alone_cost_what_all_of_it_does_or_are_refused() {
     let mut read = 0;
-    for (seed, town, plan) in villages(150).filter(|(_, _, plan)| !cables(plan).is_empty()) {
+    // The last has an earlier plan with no cable, whose sites were taken for those of these cables.
+    let all = villages(150).chain([planned(WITH_FIELDS + 61499)]);
+    for (seed, town, plan) in all.filter(|(_, _, plan)| !cables(plan).is_empty()) {
         let with = |existing| Town { existing: Some(existing), ..town.clone() };
         match with(layer_of(&plan, "cables")).import(&Budget::unlimited()) {
             Ok(alone) => {
