@@ -288,10 +288,9 @@ fn are_of_one_plan(customers: &[Customer], ends: &Ends) -> bool {
     // An exchange is in every quarter's plan, so it shows nothing.
     let is_shown = named.peek().is_some()
         || (met.iter().any(|&id| ends[id].is_fed) && served().all(|own| is_there(&own)));
-    // A plan with no cable is only a layer of sites, and the next may give an end the same number.
-    let at_start = customers.iter().filter(|own| own.is_at_start);
-    let is_earlier = at_start.filter_map(|own| ends.get(own.served_at.as_ref()?)).any(|end| end.is_fed);
-    is_shown && !is_earlier && named.all(|(id, _)| met.contains(id))
+    // A plan with no cable is only a layer of sites too, and the next may have an end of the same name.
+    let needs_cable = customers.iter().any(|own| own.served_at.is_some() && !own.is_at_start);
+    is_shown && needs_cable && named.all(|(id, _)| met.contains(id))
 }
 
 /// A plan's cables alone tell of one customer at an end. They have its id and its wall, but not its name or its middle.

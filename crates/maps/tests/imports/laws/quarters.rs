@@ -207,8 +207,8 @@ fn a_plans_cables_alone_pay_no_fee_again() {
 #[test]
 fn a_plans_cables_alone_cost_what_all_of_it_does_or_are_refused() {
     let mut read = 0;
-    // The last has an earlier plan with no cable, whose sites were taken for those of these cables.
-    let all = villages(150).chain([planned(WITH_FIELDS + 61499)]);
+    // The last two have an earlier plan with no cable, whose sites were taken for those of these cables.
+    let all = villages(150).chain([WITH_FIELDS + 61499, 70390].map(planned));
     for (seed, town, plan) in all.filter(|(_, _, plan)| !cables(plan).is_empty()) {
         let with = |existing| Town { existing: Some(existing), ..town.clone() };
         match with(layer_of(&plan, "cables")).import(&Budget::unlimited()) {
