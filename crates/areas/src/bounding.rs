@@ -120,11 +120,8 @@ impl Bounding {
             areas.iter().filter_map(|(area, _)| self.open[area].attempt.as_ref()).map(Attempt::threads).sum()
         };
         let is_idle = |area: Area| self.open[&area].attempt.is_none();
-        let first = untried
-            .iter()
-            .filter(|it| is_idle(it.0))
-            .map(|(area, own)| pace.first(*area, own.sites, threads));
-        let mut allowances = Vec::from_iter(first);
+        let first = untried.iter().filter(|it| is_idle(it.0)).map(|(area, own)| (*area, own.sites));
+        let mut allowances = pace.first(&Vec::from_iter(first), threads);
         let firsts = in_use(&untried) + allowances.iter().map(|it| it.threads).sum::<usize>();
         let reserved = firsts.min(reserved).max(for_windows);
         let free = threads.all.saturating_sub(in_use(&tried) + reserved);

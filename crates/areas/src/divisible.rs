@@ -5,7 +5,7 @@ use crate::plan::{Plan, Proved};
 use crate::planner::{Limits, Planner};
 use crate::task::run_task;
 use crate::tuning::{
-    LEAST_SITES, LEAST_SITES_TO_CLUSTER, MARK_EVERY, MOST_SHARE_OF_ONE_AREA, MOST_TOTAL_COST,
+    LEAST_SITES, LEAST_SITES_TO_CLUSTER, MANY_EDGES, MARK_EVERY, MOST_SHARE_OF_ONE_AREA, MOST_TOTAL_COST,
 };
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use search::tasks::Runner;
@@ -57,8 +57,9 @@ impl Divisible {
     pub fn is_worth_dividing(&self) -> bool {
         let (graph, sites, settings) = (self.whole.graph(), self.whole.sites(), self.whole.settings());
         let costs = graph.edges().iter().map(|edge| edge.cost).chain(sites.prizes.iter().map(|it| it.cost));
+        let is_large = sites.groups.len() >= if graph.edges().len() < MANY_EDGES { LEAST_SITES } else { 1 };
         sites.roots.len() > 1
-            && (self.is_forced || sites.groups.len() >= LEAST_SITES)
+            && (self.is_forced || is_large)
             && (self.is_forced || settings.uses(Technique::Tiles) && settings.uses(Technique::Presolve))
             && costs.fold(0, Cost::saturating_add) < MOST_TOTAL_COST
     }

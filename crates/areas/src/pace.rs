@@ -4,7 +4,8 @@ use crate::partition::Shown;
 use crate::rehearsal::Terms;
 use crate::tuning::{
     AGE_PER_ATTEMPT, COST_PER_LEAST_GAP, EASY_SITES, FIRST_THREADS, KEPT_SITES_PER_THREAD, LEAST_TIME,
-    MOST_ROUNDS, MOST_WINDOW_PATIENCE, SCALING, SITES_PER_THREAD, TIME_PER_SITE,
+    MOST_ROUNDS, MOST_WINDOW_PATIENCE, REHEARSAL_PER_SLICE, REHEARSAL_TIME, SCALING, SITES_PER_THREAD,
+    TIME_PER_SITE,
 };
 use crate::watershed::Area;
 use search::Cost;
@@ -69,13 +70,26 @@ impl Pace {
     pub fn terms(&self, tolerance: Cost) -> Terms {
         let rounds = MOST_ROUNDS[usize::from(self.rehearsals > 0)];
         let patience = MOST_WINDOW_PATIENCE.min(1 + 2 * self.rehearsals);
-        Terms { rounds, tolerance, patience, most_sites: self.most_sites }
+        let time = REHEARSAL_TIME.max(self.slice.mul_f64(REHEARSAL_PER_SLICE));
+        Terms { rounds, time, tolerance, patience, most_sites: self.most_sites }
     }
 
-    pub fn first(&self, area: Area, sites: usize, all: Threads) -> Allowance {
-        let filled = guess(sites).div_duration_f64(self.slice);
-        let threads = all.for_area(filled.powf(SCALING.recip()).ceil().min(FIRST_THREADS as f64), sites);
-        Allowance { area, threads, time: guess(sites).div_f64(gain(threads)).max(LEAST_TIME) / self.haste }
+    /// For areas of so many sites. Those that want several threads must all fit at once, or the last would wait for a whole turn.
+    pub fn first(&self, areas: &[(Area, usize)], all: Threads) -> Vec<Allowance> {
+        let wanted = |sites: usize| {
+            let filled = guess(sites).div_duration_f64(self.slice);
+            all.for_area(filled.powf(SCALING.recip()).ceil().min(FIRST_THREADS as f64), sites)
+        };
+        let wide: usize = areas.iter().map(|it| wanted(it.1)).filter(|&threads| threads > 1).sum();
+        let allowance = |&(area, sites): &(Area, usize)| {
+            let threads = (wanted(sites) * all.all / wide.max(all.all)).max(1);
+            Allowance {
+                area,
+                threads,
+                time: guess(sites).div_f64(gain(threads)).max(LEAST_TIME) / self.haste,
+            }
+        };
+        areas.iter().map(allowance).collect()
     }
 
     /// For those `open` areas that are `idle`, the most promising first, until `free` threads are taken.

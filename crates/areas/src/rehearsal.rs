@@ -10,7 +10,8 @@ use crate::round::Outputs;
 use crate::subtours::distinct;
 use crate::task::{self, Hint, Order, Solved};
 use crate::tuning::{
-    COST_PER_LOSS, JOINT, PRICED_ROUNDS, ROUNDS_PER_STRIP, Reach, SPOT, STRIP, STUBBORN, WINDOW_TIME,
+    COST_PER_LOSS, JOINT, MOST_ROUNDS, PRICED_ROUNDS, ROUNDS_PER_STRIP, Reach, SPOT, STRIP, STUBBORN,
+    WINDOW_TIME,
 };
 use crate::watershed::Area;
 use crate::window::Window;
@@ -18,6 +19,7 @@ use rayon::prelude::*;
 use search::Cost;
 use search::tasks::{Block, Task};
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
 pub struct Rehearsal {
@@ -29,6 +31,7 @@ pub struct Rehearsal {
     /// The last round had wide windows round all of that.
     was_wide: bool,
     terms: Terms,
+    began: Instant,
     /// What the moves of each round would have gained, had no prices stopped them. The bound loses about that.
     temptations: Vec<Cost>,
     /// Once merges have begun.
@@ -38,6 +41,8 @@ pub struct Rehearsal {
 pub struct Terms {
     /// It ends after so many rounds, or once its moves gain no more than `tolerance`.
     pub rounds: usize,
+    /// After this time it may have no more rounds than the first, since the bound gains nothing until it ends.
+    pub time: Duration,
     pub tolerance: Cost,
     /// So many times the least time of a window.
     pub patience: u32,
@@ -72,6 +77,7 @@ impl Rehearsal {
             unseen: Vec::new(),
             was_wide: false,
             terms,
+            began: Instant::now(),
             temptations: Vec::new(),
             room: None,
         }
@@ -82,7 +88,8 @@ impl Rehearsal {
     }
 
     fn is_over(&self) -> bool {
-        self.was_wide && self.is_quiet() || self.temptations.len() >= self.terms.rounds
+        let rounds = if self.began.elapsed() < self.terms.time { self.terms.rounds } else { MOST_ROUNDS[0] };
+        self.was_wide && self.is_quiet() || self.temptations.len() >= rounds
     }
 
     /// The next round's tasks. There are none once no window has anything left to find.

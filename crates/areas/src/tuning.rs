@@ -5,6 +5,8 @@ use std::time::Duration;
 
 /// Sites with drops. A real region of 350,000 is proved in half the time whole, and a million come near far sooner divided.
 pub const LEAST_SITES: usize = 500_000;
+/// With so many, fewer sites will do. A million premises along ducts are a third as many sites, with 7 million edges.
+pub const MANY_EDGES: usize = 4_000_000;
 /// With an area that has more of the sites, the others hardly shorten the solve.
 pub const MOST_SHARE_OF_ONE_AREA: f64 = 0.5;
 /// Prices are found in floating point, which is exact below this.
@@ -64,6 +66,9 @@ pub const MOST_WINDOW_PATIENCE: u32 = 5;
 
 /// Of the first rehearsal, whose prices the areas' plans partly undo, and of any other.
 pub const MOST_ROUNDS: [usize; 2] = [7, 48];
+/// A later one has this time, or this share of that of all first attempts. A country's round takes the planner 6 s.
+pub const REHEARSAL_TIME: Duration = Duration::from_secs(40);
+pub const REHEARSAL_PER_SLICE: f64 = 1.5;
 /// It ends sooner, after a round of wide windows whose moves gain less than a part of the least loss that starts one.
 /// Or less than the second part of the loss that did, and the third of the cost. The first goes by the cost alone.
 pub const LOSS_PER_TEMPTATION: [Cost; 3] = [3, 16, 40_000];
