@@ -143,6 +143,11 @@ Read these five first:
 | [large-jobs](large-jobs.md) | Who holds a country, its trees as patches, and tasks of unequal size |
 | [feeding-a-fleet](feeding-a-fleet.md) | What one planner sends, where, and in which order |
 | [no-planner](no-planner.md) | The design of areas with no planner, and what it would gain |
+| [dense-areas](dense-areas.md) | What kept a city's areas open: the incumbent, splits on ties, and too few cuts |
+| [working-set](working-set.md) | A reach's steps run on a working set of the points along its chains |
+| [mesh-on-eight-threads](mesh-on-eight-threads.md) | What did not shorten a quarter's slowest map |
+| [ablation-of-0.6](ablation-of-0.6.md) | Which techniques still pay |
+| [weighted-cuts](weighted-cuts.md) | A town with a longest route is proved by weighted cuts, a sharper LP and pseudocosts |
 | [where-the-time-goes](where-the-time-goes.md) | A quarter and a country on 900 cores, beside the limits of that hardware |
 | [slow-links](slow-links.md) | What a map's tasks send between data centres |
 | [longest-route](longest-route.md) | The plain optimum first, then annealing and route cuts |

@@ -36,6 +36,23 @@ But the right price of a lone idle road is known: what it costs to lay it, from 
 Entries that share a way to the plan share its cost, and each gets four fifths, so that no ties are left. With 95% the first loss was 6.5, and there were more merges.
 [We had ruled this out on paper](towns-as-areas.md#what-lost-or-was-not-built), since it seemed to need a cost for each direction of an edge. Two subtours of two vertices each, with opposite sinks, do the same.
 
+## On 32 cores
+
+**The question for an idle machine:** do those gains hold on a country that nothing was tuned on, and at ten million? They showed three faults that four cores had hidden.
+
+| Fault | Seen | Mend |
+|---|---|---|
+| **A rehearsal with no time limit held a country's bound still** | On 888 cores a round takes the planner 6 s, and in a capital the windows go on finding a better plan. The second rehearsal ran from 130 s to the end, and [the gap stayed at 0.044%](where-the-time-goes.md#the-fourth-run), where it had been 0.026% | After 40 s, or half as long again as the first attempts, it ends once it has had seven rounds. This has not run on a fleet |
+| Five areas each wanted eight of 32 threads | The fifth waited 12 s for a turn, in both passes | They share the threads. With revenues 0.1% came at 83 s, where it had not by 98 |
+| A million premises along ducts were never divided | They are 370,000 sites, which is under the threshold. Our own runs had always forced the division. Solved whole, they were 2.3% open at 88 s | Four million edges will do too |
+
+| A fresh million, one run each | Gap | GB |
+|---|---|---|
+| With a reach, before those mends | 0.083% at 42 s | 8.3 |
+| With revenues and few exchanges | 0.3% at 33 s, and 0.055% at 83 | 8.1 |
+| Along ducts | **0.33% from 77 s to 109.** One area of 102,000 sites was 1% open after 51 s on eight threads, and then began again for a loss of a fifteenth of that | 9.5 |
+ROWS
+
 ## What lost
 
 | Tried | What happened |
