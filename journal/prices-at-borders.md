@@ -48,10 +48,10 @@ Entries that share a way to the plan share its cost, and each gets four fifths, 
 
 | A fresh million, one run each | Gap | GB |
 |---|---|---|
+| Every premise served | 0.1% at 19 s, 0.01% at 34, and 0.0005% at 94, with four areas open | 7.9 |
 | With a reach, before those mends | 0.083% at 42 s | 8.3 |
 | With revenues and few exchanges | 0.3% at 33 s, and 0.055% at 83 | 8.1 |
 | Along ducts | **0.33% from 77 s to 109.** One area of 102,000 sites was 1% open after 51 s on eight threads, and then began again for a loss of a fifteenth of that | 9.5 |
-ROWS
 
 ## What lost
 
