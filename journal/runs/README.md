@@ -10,6 +10,7 @@ present figures, and [the journal](../README.md) has the decisions.
 | [second-check-of-0.6](second-check-of-0.6.md) | The same with pieces, districts and the new rings, and this round's promises under faults |
 | [third-check-of-0.6](third-check-of-0.6.md) | The same with capacities and tallies, and a country through the loss of a data centre |
 | [last-check-of-0.6](last-check-of-0.6.md) | The same near the release, with the causes of earlier breaks, losses at the peak, and what old builds stored |
+| [release-0.6-beside-0.5](release-0.6-beside-0.5.md) | The quarter and a million premises in turn with 0.5, and the suites on the final code |
 | [older-suites-beside-0.5](older-suites-beside-0.5.md) | Regions and the small suites on one thread, and the five maps that had become slower |
 | [dense-areas-and-a-quarter](dense-areas-and-a-quarter.md) | Dense areas, 100,000 premises and a quarter on 32 cores, before and after fusion |
 | [ten-million-on-one-machine](ten-million-on-one-machine.md) | A country with a longest route, from its files to its plan |

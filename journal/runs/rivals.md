@@ -1,7 +1,7 @@
 # The rivals on planners' maps
 
 `scripts/rivals.py GRIDWISE SCIPSTP MAP 120` ran on the 30 cities and nine regional requests, with de9550d4, SCIP-Jack 2.0 (SCIP 8.0.2, SoPlex 6.0.2) and pcst_fast 1.0.10.
-These are single runs on a crowded Xeon. SCIP-Jack's came an hour before the others. [The benchmarks](../../docs/reference/benchmarks.md#the-rivals-on-one-core) have the result.
+These are single runs on a crowded Xeon. SCIP-Jack's came an hour before the others. [The benchmarks](benchmarks-of-0.4.md#the-rivals-on-one-core) have the result.
 
 **SCIP-Jack** gets each site as a terminal whose edges carry a toll.
 
