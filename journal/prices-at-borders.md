@@ -53,6 +53,8 @@ Entries that share a way to the plan share its cost, and each gets four fifths, 
 | With revenues and few exchanges | 0.3% at 33 s, and 0.055% at 83 | 8.1 |
 | Along ducts | **0.33% from 77 s to 109.** One area of 102,000 sites was 1% open after 51 s on eight threads, and then began again for a loss of a fifteenth of that | 9.5 |
 
+With the mends, ten million premises reached 0.1% at 129 s, 0.02% at 236 and 0.01% at 263, in 47 GB. Before this page they took 172, 299 and 383 s. That country was tuned on, and the solver has gained too.
+
 ## What lost
 
 | Tried | What happened |
