@@ -27,7 +27,8 @@ pub fn pipe<'a, I: Sync, T: Send, E>(
         return items.iter().try_for_each(|item| take(item, work(item)));
     }
     let mut last: (&[I], Vec<T>) = Default::default();
-    for batch in batches(items).chain([&items[..0]]) {
+    // Two are held at once, and no budget counts what is made ahead.
+    for batch in items.chunks(batch_size().div_ceil(2)).chain([&items[..0]]) {
         let mut made = Vec::new();
         rayon::in_place_scope(|scope| {
             scope.spawn(|_| made.par_extend(batch.par_iter().map(&work)));
