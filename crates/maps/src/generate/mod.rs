@@ -56,7 +56,7 @@ impl Recipe {
         let note = if count > 0 { format!("{note} --protect {count}") } else { note };
         let (summary, mut draft) = (network.summary(), network.draft(vec![note]));
         draft.protected.extend(rand::seq::index::sample(random, *towns, count.min(*towns)));
-        limits::impose(&mut draft, None)
+        limits::impose(&mut draft, None, Default::default())
             .expect("every town must be served, so any can stand for an exchange");
         Generated { summary, file: draft.file(&format!("map-{seed}")) }
     }

@@ -5,6 +5,7 @@ use super::request::{Import, Imported, Unwritten};
 use super::{customers, existing};
 use crate::budget::Stage;
 use crate::model::legend::Entry;
+use crate::model::stated::Stated;
 use crate::model::survey::{Drafted, Survey};
 use crate::parallel::drop_aside;
 use crate::price::avoid::Areas;
@@ -115,7 +116,8 @@ impl Import<'_> {
         };
         let Drafted { mut draft, mut remarks, warnings } = survey.draft(budget)?;
         budget.tell(Stage::Rules, 0, 1);
-        remarks.extend(limits::impose(&mut draft, self.limit()?)?);
+        let stated = Stated { protects_all: self.protects_all, ..Stated::default() };
+        remarks.extend(limits::impose(&mut draft, self.limit()?, stated)?);
 
         let warnings = [doubts, warnings].concat();
         let findings = draft

@@ -89,7 +89,7 @@ impl Import<'_> {
             let gate = openings::add_gate(&mut draft, town, cost, is_required);
             draft.legend.extend(stated.map(|cost| Entry::Gate(town, gate, cost)));
         }
-        remarks.extend(limits::impose(&mut draft, self.limit()?)?);
+        remarks.extend(limits::impose(&mut draft, self.limit()?, Default::default())?);
         Ok(Imported {
             remarks,
             warnings: Vec::from_iter(is_in_km.then(|| warning.into())),

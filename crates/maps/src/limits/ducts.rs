@@ -37,32 +37,8 @@ pub fn sever(draft: &mut Draft, map: &Trenches) -> Result<f64, ImportError> {
     yielding.iter().for_each(|line| is_firm[line.edge] = false);
     let mut join = |edge: usize| parts.join(map.edges()[edge].0[0] as usize, map.edges()[edge].0[1] as usize);
     (0..is_firm.len()).filter(|&edge| is_firm[edge] && !map.is_drop(edge)).for_each(|edge| _ = join(edge));
-    let mut severed = Vec::new();
-    for line in yielding.iter().filter(|line| !join(line.edge)) {
-        let old = draft.edges[line.edge].ends[1];
-        let new = draft.add_vertex(draft.positions[old]);
-        draft.edges[line.edge].ends[1] = new;
-        severed.push([new, old].map(|vertex| vertex as u32 + 1));
-    }
-    draft.legend.extend((!severed.is_empty()).then_some(Entry::Severed(severed)));
+    super::edits::sever(draft, yielding.iter().map(|line| line.edge).filter(|&edge| !join(edge)));
     Ok(yielding.iter().map(|line| line.metres).sum())
-}
-
-/// Undoes that.
-pub fn mend(draft: &mut Draft) {
-    let severed =
-        draft.legend.iter().filter_map(|own| if let Entry::Severed(all) = own { Some(all) } else { None });
-    let pairs = severed.flatten().map(|pair| pair.map(|number| (number as usize).wrapping_sub(1)));
-    let olds = crate::hashing::HashMap::from_iter(
-        pairs.filter(|pair| pair[1] < draft.positions.len()).map(|[new, old]| (new, old)),
-    );
-    if !olds.is_empty() {
-        draft
-            .edges
-            .iter_mut()
-            .flat_map(|edge| &mut edge.ends)
-            .for_each(|end| *end = *olds.get(end).unwrap_or(end));
-    }
 }
 
 /// The cheapest for each metre first, and of like ones a duct.

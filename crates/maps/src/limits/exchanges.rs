@@ -1,28 +1,54 @@
 //! Capacities, and exchanges that may stay closed. No cable may use the drops of one that does.
 
+use super::lookup::remove_notes;
 use crate::ImportError;
 use crate::error::quote;
 use crate::hashing::HashMap;
 use crate::model::draft::Draft;
 use crate::model::legend::{Entry, Stretch};
+use crate::model::openings;
+use crate::model::stated::Stated;
 use crate::model::terms::Terms;
 use crate::price::role::Role;
 use crate::read::site::{Demand, Site};
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 
-pub const NOTE: &str = "Exchanges that may serve no more premises than their capacity, and share no cable";
+const RULE: &str = "Exchanges that may serve no more premises than their capacity, and share no cable";
 
-/// Returns its note, if any exchange has a capacity. It fails if those are too few.
-pub fn impose(draft: &mut Draft) -> Result<Option<String>, ImportError> {
+/// Returns its notes, if any exchange has a capacity. It fails if those are too few.
+pub fn impose(draft: &mut Draft, stated: &mut Stated) -> Result<Vec<String>, ImportError> {
     let has_terms = |site: &Site| site.is_source && (site.capacity.is_some() || site.gate.is_some());
     if draft.legend.par_iter().filter_map(Entry::site).any(has_terms) {
         draft.terms = of_sites(draft)?;
     }
-    keep_what_holds(draft);
+    settle_candidates(draft);
+    set_aside(draft, stated);
     match (shortfall(draft), draft.terms.capacities.len()) {
         (Some(words), _) => Err(ImportError(words)),
-        (None, count) => Ok((count > 0).then(|| format!("{NOTE}: {count}."))),
+        (None, count) => Ok(Vec::from_iter((count > 0).then(|| format!("{RULE}: {count}.")))),
     }
+}
+
+/// A town that is no exchange has no capacity for now.
+fn set_aside(Draft { terms, demands, .. }: &mut Draft, stated: &mut Stated) {
+    let numbered = |(vertex, count): (usize, u32)| (vertex as u32 + 1, count);
+    let idle = terms.capacities.extract_if(.., |own, _| demands.get(own) != Some(&Demand::Root));
+    stated.capacities = idle.map(numbered).collect();
+    if terms.capacities.is_empty() && !stated.capacities.is_empty() {
+        stated.premises = std::mem::take(&mut terms.premises).into_iter().map(numbered).collect();
+    }
+}
+
+pub fn lift(draft: &mut Draft, stated: &mut Stated) {
+    let count = draft.positions.len();
+    let own =
+        |(number, own): (u32, u32)| Some(((number as usize).checked_sub(1).filter(|&own| own < count)?, own));
+    draft.terms.capacities.extend(std::mem::take(&mut stated.capacities).into_iter().filter_map(own));
+    if !stated.premises.is_empty() {
+        draft.terms.premises = std::mem::take(&mut stated.premises).into_iter().filter_map(own).collect();
+    }
+    remove_notes(draft, &[RULE]);
 }
 
 /// In words, if the capacities are too few for what must be served.
@@ -53,7 +79,7 @@ fn of_sites(draft: &Draft) -> Result<Terms, ImportError> {
                 "the exchanges {one} and {other} stand at one place; make them one, with both their capacities"
             )));
         }
-        let gate = site.gate.map(own).filter(|_| !site.is_required);
+        let gate = site.gate.map(own).filter(|gate| draft.demands.get(gate) == Some(&Demand::Root));
         terms
             .capacities
             .extend(site.capacity.filter(|_| site.is_source).map(|most| (gate.unwrap_or(vertex), most)));
@@ -74,21 +100,20 @@ fn of_sites(draft: &Draft) -> Result<Terms, ImportError> {
     Ok(terms)
 }
 
-/// A variant may have made an exchange a site, or forced its drop. Candidates that all have one bare drop need no rule.
-fn keep_what_holds(Draft { terms, demands, edges, .. }: &mut Draft) {
-    let is_root = |vertex: &usize| demands.get(vertex) == Some(&Demand::Root);
-    terms.capacities.retain(|root, _| is_root(root));
-    if terms.gates.is_empty() {
-        return;
+/// A candidate is opened if a forced route lies on its ground. Candidates that all have one bare drop need no rule.
+fn settle_candidates(draft: &mut Draft) {
+    let mut plots = draft.plots();
+    let grounds = plots.iter().chain(&draft.terms.yards);
+    let held = BTreeSet::from_iter(grounds.filter(|own| draft.demands.contains_key(own.0)).map(|own| *own.1));
+    for (plot, gate) in plots.extract_if(.., |_, gate| held.contains(gate)) {
+        openings::open(draft, plot, gate);
     }
-    let arcs = || edges.iter().flat_map(|edge| [edge.ends, [edge.ends[1], edge.ends[0]]]);
-    let plots = arcs()
-        .filter(|[gate, plot]| terms.gates.contains(gate) && is_root(gate) && !demands.contains_key(plot));
-    let plots = HashMap::from_iter(plots.map(|[gate, plot]| (plot, gate)));
+    let Draft { terms, edges, .. } = draft;
     terms.gates = plots.values().copied().collect();
-    terms.yards.retain(|yard, gate| !demands.contains_key(yard) && terms.gates.contains(gate));
+    terms.yards.retain(|_, gate| terms.gates.contains(gate));
     let mut degrees = HashMap::<_, u32>::default();
-    arcs().filter(|arc| plots.contains_key(&arc[0])).for_each(|arc| *degrees.entry(arc[0]).or_default() += 1);
+    let ends = edges.iter().take_while(|_| !plots.is_empty()).flat_map(|edge| edge.ends);
+    ends.filter(|end| plots.contains_key(end)).for_each(|end| *degrees.entry(end).or_default() += 1);
     if terms.capacities.is_empty() && terms.yards.is_empty() && degrees.values().all(|&own| own <= 2) {
         terms.gates.clear();
     }

@@ -1,13 +1,15 @@
 //! Protected sites. In a file each edge is a trench of its own, and a bridge of the map is exempt. This makes that true
 //! of the ground, and finds the sites that lie behind such a bridge.
 
-use super::ducts;
-use super::lookup::{bends, count_sites};
+use super::lookup::{bends, count_sites, marks, remove_notes};
+use super::{ducts, edits};
 use crate::hashing::HashMap;
 use crate::join::TOUCH_METRES;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
+use crate::model::stated::Stated;
 use crate::model::tips;
+use crate::price::role::Role;
 use crate::read::site::Demand;
 use crate::{ImportError, earth};
 use proof::rings::{Point, Trenches};
@@ -17,22 +19,39 @@ const RULE: &str = "Protected sites, which have two routes that share no trench"
 const EXPOSED: &str = "Of those, the sites that lie behind the only way in, and are protected up to it";
 const SHARED: &str =
     "Road or duct that shares a trench with a cheaper line, and so carries no ring of its own";
-/// How its notes begin.
-pub const NOTES: [&str; 3] = [RULE, EXPOSED, SHARED];
 
-pub fn impose(draft: &mut Draft) -> Result<Vec<String>, ImportError> {
+/// A town that is not served has no protection for now. Nor has one that only holds a forced route.
+pub fn set_aside(draft: &mut Draft, stated: &mut Stated) {
+    let entries = draft.legend.iter().take_while(|_| !draft.protected.is_empty());
+    let held = |entry: &Entry| if let &Entry::Held(own, None) = entry { Some(own as usize) } else { None };
+    let held = BTreeSet::from_iter(entries.filter_map(held));
+    let is_idle = |site: &usize| !draft.demands.contains_key(site) || held.contains(&(site + 1));
+    stated.protected = draft.protected.extract_if(.., is_idle).map(|site| site as u32 + 1).collect();
+}
+
+pub fn lift(draft: &mut Draft, stated: &mut Stated) {
+    edits::undo(draft, |entry| matches!(entry, Entry::Exposed(_) | Entry::Severed(_) | Entry::Added(_)));
+    remove_notes(draft, &[RULE, EXPOSED, SHARED]);
+    let idle = std::mem::take(&mut stated.protected).into_iter().map(|site| (site as usize).wrapping_sub(1));
+    draft.protected.extend(idle.filter(|&site| site < draft.positions.len()));
+}
+
+/// The numbers of the sites that lie behind a bridge, once the rule is imposed. A written file does not list them.
+pub fn exposed(draft: &Draft) -> Vec<u32> {
+    let listed = |entry: &Entry| if let Entry::Exposed(all) = entry { Some(all.clone()) } else { None };
+    let found = || Some(bridges(draft).ok()?.0.into_iter().map(|site| site as u32 + 1).collect());
+    let all = (!draft.protected.is_empty()).then(|| draft.legend.iter().find_map(listed).or_else(found));
+    all.flatten().unwrap_or_default()
+}
+
+/// The graph of a file that `is_written` stays as it is.
+pub fn impose(draft: &mut Draft, is_written: bool) -> Result<Vec<String>, ImportError> {
     if let Some(other) = unsupported(draft) {
         return Err(ImportError(format!("`protect` cannot yet be combined with {other}")));
     }
-    let mut shared_metres = 0.0;
-    if draft.recipe().is_none() {
-        draft.remove_edges(&twins(draft));
-    } else {
-        seats(draft).into_iter().for_each(|ends| draft.add_edge(ends, 0));
-        shared_metres = ducts::sever(draft, &trenches(draft)?)?;
-    }
+    let shared_metres = if is_written { 0.0 } else { one_edge_for_each_trench(draft)? };
     let (exposed, side_drops) = bridges(draft)?;
-    draft.remove_edges(&side_drops);
+    edits::sever(draft, side_drops.into_iter().filter(|_| !is_written));
     let sites =
         Vec::from_iter(draft.protected.iter().copied().filter(|site| draft.demands[site] != Demand::Root));
     let rule = format!("{RULE}: {}.", count_sites(draft, &sites));
@@ -40,6 +59,16 @@ pub fn impose(draft: &mut Draft) -> Result<Vec<String>, ImportError> {
     draft.legend.push(Entry::Exposed(exposed.into_iter().map(|site| site as u32 + 1).collect()));
     let shared = (shared_metres > 0.0).then(|| format!("{SHARED}: {:.2} km.", shared_metres / 1e3));
     Ok([rule].into_iter().chain(gave_way).chain(shared).collect())
+}
+
+/// Returns how many metres of line have given way to another.
+fn one_edge_for_each_trench(draft: &mut Draft) -> Result<f64, ImportError> {
+    if draft.recipe().is_none() {
+        edits::sever(draft, twins(draft));
+        return Ok(0.0);
+    }
+    edits::add(draft, seats(draft));
+    ducts::sever(draft, &trenches(draft)?)
 }
 
 fn unsupported(draft: &Draft) -> Option<&'static str> {
@@ -103,11 +132,21 @@ fn trenches(draft: &Draft) -> Result<Trenches, ImportError> {
 fn bridges(draft: &Draft) -> Result<(Vec<usize>, BTreeSet<usize>), ImportError> {
     let map = trenches(draft)?;
     let (walk, tips) = (map.walk([map.root()], |edge| !map.is_drop(edge)), tips::all(draft));
-    // For each vertex, the far end of the last bridge before it. A drop that several sites share is none.
+    // For each vertex, whether only built drops lead to it and on from it. An exchange's lead on to the roads.
+    let is_built_drop = marks(draft, |stretch| stretch.1 == Role::ExistingDrop);
+    let mut is_on_a_drop = vec![true; draft.positions.len()];
+    for (vertex, arc) in walk.order.iter().rev().filter_map(|&own| Some((own, walk.by[own as usize]?))) {
+        is_on_a_drop[vertex as usize] &= is_built_drop[arc as usize / 2];
+        is_on_a_drop[map.tail(arc) as usize] &=
+            is_on_a_drop[vertex as usize] || tips.contains_key(&(vertex as usize));
+    }
+    // For each vertex, the far end of the last bridge before it. A drop that is built, or that several sites share, is none.
     let mut gates = vec![None; draft.positions.len()];
     for &vertex in &walk.order {
         let Some(arc) = walk.by[vertex as usize] else { continue };
-        let is_gate = walk.is_bridged(vertex) && !tips.contains_key(&(vertex as usize));
+        let is_gate = walk.is_bridged(vertex)
+            && !is_on_a_drop[vertex as usize]
+            && !tips.contains_key(&(vertex as usize));
         gates[vertex as usize] = if is_gate { Some(vertex) } else { gates[map.tail(arc) as usize] };
     }
     let before = |gate: u32| gates[map.tail(walk.by[gate as usize]?) as usize];

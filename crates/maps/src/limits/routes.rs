@@ -1,11 +1,12 @@
 //! A longest route: each edge's length, and what becomes of the sites that are too far.
 
-use super::lookup::{bends, count_sites};
+use super::edits;
+use super::lookup::{bends, count_sites, marks, remove_notes};
 use super::shortest::Shortest;
 use crate::hashing::{HashMap, HashSet};
 use crate::model::buildings::Buildings;
 use crate::model::draft::Draft;
-use crate::model::legend::{Entry, Stretch};
+use crate::model::legend::Entry;
 use crate::model::limit::{Fate, Limit, Routes, TooFar};
 use crate::read::site::Demand;
 use crate::{ImportError, earth};
@@ -14,8 +15,6 @@ use std::collections::BTreeMap;
 
 const RULE: &str = "No route from an exchange is over";
 const TOO_FAR: &str = "Sites that are too far for that";
-/// How its notes begin.
-pub const NOTES: [&str; 2] = [RULE, TOO_FAR];
 
 pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportError> {
     if !draft.legend.iter().any(|entry| matches!(entry, Entry::Geographic)) {
@@ -70,15 +69,15 @@ pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportErro
     Ok(notes)
 }
 
+/// Returns the limit that it had.
 pub fn lift(draft: &mut Draft) -> Result<Option<Limit>, ImportError> {
-    let (mut limit, mut towns, own) =
-        (None, HashMap::default(), |number: u32| (number as usize).wrapping_sub(1));
+    let (mut limit, own) = (None, |number: u32| (number as usize).wrapping_sub(1));
     for entry in &draft.legend {
         match *entry {
             Entry::MaxRoute(stated) => limit = Some(stated),
-            Entry::TooFar(site, _) if own(site) >= draft.positions.len() => {}
-            Entry::TooFar(site, Fate::LeftOut) => _ = draft.demands.insert(own(site), Demand::Required),
-            Entry::TooFar(site, Fate::Bypassed(twin)) => _ = towns.insert(own(twin), own(site)),
+            Entry::TooFar(site, Fate::LeftOut) if own(site) < draft.positions.len() => {
+                draft.demands.insert(own(site), Demand::Required);
+            }
             _ => {}
         }
     }
@@ -87,13 +86,9 @@ pub fn lift(draft: &mut Draft) -> Result<Option<Limit>, ImportError> {
             "its Routes section was written by hand, and this change would undo that".into(),
         ));
     }
-    renumber(draft, &towns);
+    edits::undo(draft, |entry| matches!(entry, Entry::MaxRoute(_) | Entry::TooFar(..)));
+    remove_notes(draft, &[RULE, TOO_FAR]);
     Ok(limit)
-}
-
-fn renumber(draft: &mut Draft, numbers: &HashMap<usize, usize>) {
-    let ends = draft.edges.iter_mut().take_while(|_| !numbers.is_empty()).flat_map(|edge| &mut edge.ends);
-    ends.for_each(|end| *end = *numbers.get(end).unwrap_or(end));
 }
 
 /// Cable that passes through a town serves it, which the limit forbids.
@@ -106,7 +101,7 @@ fn bypass(draft: &mut Draft, fates: &mut BTreeMap<usize, Fate>) {
             twins.insert(town, twin);
         }
     }
-    renumber(draft, &twins);
+    edits::renumber(draft, &twins);
 }
 
 fn notes(draft: &Draft, limit: Limit, fates: &BTreeMap<usize, Fate>) -> Vec<String> {
@@ -148,14 +143,9 @@ fn special_vertices(draft: &Draft) -> (HashSet<usize>, HashSet<usize>) {
 fn lengths(draft: &Draft) -> Vec<u32> {
     let (bends, mut buildings) = (bends(draft), Buildings::default());
     let is_of_roads = draft.legend.iter().any(|entry| entry.site().is_some());
-    let mut is_cable = vec![!is_of_roads; draft.edges.len()];
+    let is_cable = if is_of_roads { marks(draft, |_| true) } else { vec![true; draft.edges.len()] };
     let walled = draft.legend.par_iter().filter_map(Entry::site).filter(|site| !site.outline.is_empty());
     Vec::from_par_iter(walled).into_iter().for_each(|site| buildings.add(site));
-    for entry in &draft.legend {
-        if let Entry::Stretch(Stretch((first, count), ..)) = entry {
-            is_cable.iter_mut().skip(first.saturating_sub(1)).take(*count).for_each(|own| *own = true)
-        }
-    }
     let length = |edge: usize| {
         let ends = draft.edges[edge].ends;
         let [from, to] = [draft.positions[ends[0]].filter(|_| is_cable[edge])?, draft.positions[ends[1]]?];

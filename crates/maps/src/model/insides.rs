@@ -14,7 +14,7 @@ use crate::read::site::Demand;
 use crate::{Budget, ImportError};
 use pathfinding::directed::dijkstra::dijkstra_all;
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 use steiner::format::Amount;
 
@@ -46,23 +46,24 @@ pub fn complete(draft: &mut Draft, reach: Option<f64>, budget: &Budget) -> Resul
 
 fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), ImportError> {
     let map = Map::new(draft, reach);
-    let trunk = LazyCell::new(|| trunk(draft, &tips::all(draft)));
-    let (mut added, is_rooted) = (Vec::new(), draft.those(&Demand::Root).next().is_some());
-    let exchanges = draft.those(&Demand::Root).filter_map(|root| draft.positions[root]);
+    let roots = draft.exchanges();
+    let trunk = LazyCell::new(|| trunk(draft, &tips::all(draft), &roots));
+    let (mut added, is_rooted) = (Vec::new(), !roots.is_empty());
+    let exchanges = roots.iter().filter_map(|&root| draft.positions[root]);
     let exchanges = HashSet::from_iter(exchanges.map(earth::key));
     // A drop is forced by being its site's only edge.
     let held = HashSet::<usize>::from_iter(draft.legend.iter().filter_map(|entry| match *entry {
         Entry::Forced(edge, stub) if edge == stub => Some(draft.edges.get(edge.checked_sub(1)?)?.ends[0]),
         _ => None,
     }));
-    for site in map.may_hold_a_plan(budget)?.into_iter().filter(|site| !held.contains(site)) {
+    for site in map.may_hold_a_plan(&roots, budget)?.into_iter().filter(|site| !held.contains(site)) {
         budget.go_on()?;
         let (plane, known) = (Plane::at(map.at(site)), map.neighbours(site));
         // A drop may lead to a vertex that is within reach too.
         let fee = draft.units(&draft.edge([site; 2], 0).cost);
         let known: HashSet<_> = known.iter().filter(|next| next.1 <= fee).map(|next| next.0).collect();
         // A site at an exchange's own point needs no cable.
-        if known.iter().any(|vertex| draft.demands.get(vertex) == Some(&Demand::Root)) {
+        if known.iter().any(|vertex| roots.contains(vertex)) {
             continue;
         }
         let mut inside = trunk.around(map.at(site), reach).map_err(|crowded| crowded.by_reach(reach))?;
@@ -80,7 +81,7 @@ fn add_edges(draft: &mut Draft, reach: f64, budget: &Budget) -> Result<(), Impor
 }
 
 /// The vertices of the cable that serves sites. A tip has its own edges, and an exchange alone is no cable.
-fn trunk(draft: &Draft, tips: &BTreeMap<usize, Vec<usize>>) -> Index<usize> {
+fn trunk(draft: &Draft, tips: &BTreeMap<usize, Vec<usize>>, roots: &BTreeSet<usize>) -> Index<usize> {
     let mut vertices = Vec::new();
     for entry in &draft.legend {
         if let Entry::Stretch(Stretch((first, count), ..)) = entry {
@@ -90,11 +91,7 @@ fn trunk(draft: &Draft, tips: &BTreeMap<usize, Vec<usize>>) -> Index<usize> {
     }
     vertices.sort_unstable();
     vertices.dedup();
-    vertices.retain(|own| {
-        !draft.groups.contains(own)
-            && !tips.contains_key(own)
-            && draft.demands.get(own) != Some(&Demand::Root)
-    });
+    vertices.retain(|own| !draft.groups.contains(own) && !tips.contains_key(own) && !roots.contains(own));
     let places = vertices.into_iter().filter_map(|vertex| Some(([draft.positions[vertex]?; 2], vertex)));
     Index::new(places).for_wide_searches()
 }
@@ -156,18 +153,16 @@ impl<'a> Map<'a> {
         inside.iter().copied().filter(|&vertex| self.neighbours(vertex).iter().any(is_outside)).collect()
     }
 
-    fn may_hold_a_plan(&self, budget: &Budget) -> Result<Vec<usize>, ImportError> {
-        let placed = |demand| {
-            Vec::from_iter(self.draft.those(demand).filter(|&at| self.draft.positions[at].is_some()))
-        };
-        let (roots, required) = (placed(&Demand::Root), placed(&Demand::Required));
+    fn may_hold_a_plan(&self, roots: &BTreeSet<usize>, budget: &Budget) -> Result<Vec<usize>, ImportError> {
+        let is_placed = |&at: &usize| at < self.draft.positions.len() && self.draft.positions[at].is_some();
+        let required = Vec::from_iter(self.draft.those(&Demand::Required).filter(is_placed));
         let farthest =
             |&from: &usize| required.iter().copied().max_by_key(|&site| self.apart(from, site) as u64);
         let outposts = std::iter::successors(required.first().copied(), farthest).skip(1).take(2);
         let outposts: Vec<_> = outposts.map(|site| self.anchor(site)).collect();
         // The outposts rule out all but a few sites in the middle.
         let others = LazyCell::new(|| Vec::from_iter(required.iter().map(|&site| self.anchor(site))));
-        let roots: Vec<_> = roots.into_iter().map(|root| self.anchor(root)).collect();
+        let roots: Vec<_> = roots.iter().copied().filter(is_placed).map(|root| self.anchor(root)).collect();
         let rich = if roots.is_empty() && required.is_empty() {
             self.rich_enough(budget)?
         } else {

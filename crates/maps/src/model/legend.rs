@@ -2,6 +2,7 @@
 
 use super::limit::{Fate, Limit};
 use super::recipe::Recipe;
+use super::stated::Stated;
 use super::text;
 use crate::earth::Position;
 use crate::price::role::Role;
@@ -69,8 +70,11 @@ pub enum Entry {
     TooFar(u32, Fate),
     /// The vertices of the protected sites that lie behind a bridge of the map.
     Exposed(Vec<u32>),
-    /// Vertices at which a line ends so that no ring has two lines of one trench, each with the vertex that it stands for.
+    /// Vertices at which a rule makes an edge end, so that no ring has it, each with the vertex that it stands for.
     Severed(Vec<[u32; 2]>),
+    /// The places of the free edges that a rule has added.
+    Added(Vec<usize>),
+    Stated(Box<Stated>),
 }
 
 impl Entry {

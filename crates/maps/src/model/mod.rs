@@ -26,6 +26,7 @@ pub mod slots;
 mod spare;
 mod spurs;
 pub mod stamp;
+pub mod stated;
 mod straights;
 pub mod survey;
 pub mod terms;

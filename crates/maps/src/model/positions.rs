@@ -39,6 +39,13 @@ impl Positions {
         self.vertices += 1;
     }
 
+    /// Keeps the first so many vertices.
+    pub fn truncate(&mut self, vertices: usize) {
+        self.vertices = self.vertices.min(vertices);
+        let gone = self.first.drain(vertices.min(self.first.len())..);
+        self.placed -= gone.chain(self.rest.split_off(&vertices).into_values()).flatten().count();
+    }
+
     /// The vertices that have one, in order.
     pub fn placed(&self) -> impl Iterator<Item = (usize, Position)> {
         let rest = self.rest.iter().map(|(&vertex, at)| (vertex, at));

@@ -163,7 +163,7 @@ impl Atlas {
                 _ if site.is_source => {}
                 Some(_) if self.price.is_some() => {}
                 Some(&Some(prize)) => (site.revenue, site.is_required) = (Some(prize.clone()), false),
-                Some(None) => site.is_required |= site.revenue.is_some(),
+                Some(None) => site.is_required |= site.prize().is_some(),
                 None => site.vertex = None,
             }
         }
@@ -239,6 +239,8 @@ impl Atlas {
             | Entry::NewRules
             | Entry::Anchor(_)
             | Entry::Severed(_)
+            | Entry::Added(_)
+            | Entry::Stated(_)
             | Entry::MaxRoute(_) => {}
         }
     }

@@ -36,6 +36,7 @@ pub fn force_and_ban(
         banned.extend(route.edges);
         words.push(format!("ban {}", route.words));
     }
+    close_candidates(draft, &mut banned);
     let marks: Vec<_> = banned.iter().map(|&edge| Entry::Banned(routes.polyline(edge))).collect();
     let tips = BTreeSet::from_iter(
         banned.iter().map(|&edge| draft.edges[edge].ends[0]).filter(|&end| routes.is_tip(end)),
@@ -67,6 +68,18 @@ pub fn force_and_ban(
     banned.extend(in_reach);
     draft.remove_edges(&banned);
     Ok((words, has_rivals))
+}
+
+/// A candidate whose gate's edge is banned stays closed, so no cable may touch its ground.
+fn close_candidates(draft: &Draft, banned: &mut BTreeSet<usize>) {
+    let ends = banned.iter().flat_map(|&edge| draft.edges[edge].ends);
+    let closed = BTreeSet::from_iter(ends.filter(|end| draft.terms.gates.contains(end)));
+    if !closed.is_empty() {
+        let grounds = draft.plots().into_iter().chain(draft.terms.yards.clone());
+        let grounds = BTreeSet::from_iter(grounds.filter(|own| closed.contains(&own.1)).map(|own| own.0));
+        let touches = |&edge: &usize| draft.edges[edge].ends.iter().any(|end| grounds.contains(end));
+        banned.extend((0..draft.edges.len()).filter(touches));
+    }
 }
 
 /// Returns the edges that it rules out: a site has only one drop. Where a duct lies in the road, that may lead to either.

@@ -28,6 +28,7 @@ use crate::model::legend::Entry;
 use crate::model::limit::{Limit, TooFar};
 use crate::model::lineage::Lineage;
 use crate::model::recipe::Recipe;
+use crate::model::stated::Stated;
 use crate::model::survey::Drafted;
 use crate::parallel::drop_aside;
 use crate::read::site::Demand;
@@ -151,8 +152,14 @@ impl Change {
         if self.per_premise.is_some() && !draft.protected.is_empty() {
             return Err(ImportError("a price for each premise cannot yet be combined with `protect`".into()));
         }
+        let (were_exempt, had_rings) = (limits::exempt(&draft), !draft.protected.is_empty());
+        let has_lost_edges = limits::has_lost_edges(&draft);
+        if has_lost_edges && draft.recipe().is_some() && origin::is_forced_or_banned(&draft) {
+            return Err(origin::forgotten("all drops of its protected sites"));
+        }
+        let stated = limits::lift(&mut draft);
         // A price leaves the sites that are too far as they are, so that all prices choose among the same plans.
-        let old_limit = if self.per_premise.is_some() { None } else { limits::lift(&mut draft)? };
+        let old_limit = if self.per_premise.is_some() { None } else { limits::lift_limit(&mut draft)? };
         let mut lineage = Lineage::of(file, instance);
         let mut ancestors = Vec::from_iter(lineage.hashes().cloned());
         let mut trend = Trend { may_rise: self.force.len() + self.ban.len() > 0, may_fall: false };
@@ -160,7 +167,8 @@ impl Change {
         let (before, was_cut_off, mut imported) =
             (words.len(), notes::cut_off(&draft, &draft.cut_off()), Imported::default());
         let is_of_roads = draft.legend.iter().any(|entry| matches!(entry, Entry::Site(_)));
-        let is_imported_again = is_of_roads && self.changes_terms();
+        let is_imported_again = is_of_roads && (self.changes_terms() || has_lost_edges);
+        let mut has_new_rules = has_lost_edges;
         let mut laid = self.laid.clone();
         if is_imported_again {
             let marks = |draft: &Draft| {
@@ -168,33 +176,34 @@ impl Change {
             };
             let old = marks(&draft);
             let old: HashSet<_> = laid.into_iter().filter_map(move |edge| old.get(edge).copied()).collect();
-            let has_new_rules = !origin::is_as_today(file, instance, &draft, budget)?;
+            has_new_rules |= !origin::is_as_today(file, instance, &draft, budget)?;
             let (Drafted { draft: anew, remarks, warnings }, left_out) =
-                self.import_again(draft, &mut words, &mut trend, budget)?;
+                self.import_again(draft, &stated, &mut words, &mut trend, budget)?;
             (draft, imported.remarks, imported.warnings) = (anew, remarks[..1].into(), warnings);
             laid = (0..).zip(marks(&draft)).filter(|own| old.contains(&own.1)).map(|own| own.0).collect();
-            lineage.has_new_rules |= has_new_rules;
-            imported.warnings.extend(has_new_rules.then(|| origin::NEW_RULES.into()));
             if let Some(warning) = sites::newcomers(&draft, &left_out) {
                 imported.warnings.push(warning);
                 ancestors.clear();
             }
         } else {
-            self.edit(&mut draft, &mut words)?;
+            self.edit(&mut draft, &stated, &mut words)?;
+            trend.add_doubt(self.changes_terms());
         }
+        lineage.has_new_rules |= has_new_rules;
+        imported.warnings.extend(has_new_rules.then(|| origin::NEW_RULES.into()));
         words.extend(self.per_premise.as_ref().map(|price| pricing::apply(&mut draft, price)).transpose()?);
         trend.add_doubt(self.per_premise.is_some());
         let (routes, has_rivals) = forcing::force_and_ban(&mut draft, &self.force, &self.ban, &laid)?;
         words.extend(routes);
         let limit = self.limit(old_limit, &mut words)?;
-        // What a rule allows rests on the map, so any change may loosen it.
-        trend.add_doubt(old_limit.or(limit).is_some() || !draft.protected.is_empty());
+        trend.add_doubt(limit != old_limit);
         if words.len() == before {
             return Err(ImportError("name a change".into()));
         }
         let reach = draft.recipe().and_then(|recipe| recipe.rules.reach);
         insides::complete(&mut draft, reach, budget)?;
-        imported.remarks.extend(limits::impose(&mut draft, limit)?);
+        imported.remarks.extend(limits::impose(&mut draft, limit, stated)?);
+        imported.warnings.extend(sites::newly_exempt(&draft, &were_exempt).filter(|_| limit == old_limit));
         let lost = draft.cut_off();
         imported.obstacle = draft.obstacle(&lost);
         let cut_off = notes::cut_off(&draft, &lost);
@@ -202,7 +211,8 @@ impl Change {
         let cut_off = cut_off.filter(|now| Some(now) != was_cut_off.as_ref());
         imported.warnings.extend(cut_off.filter(|_| imported.obstacle.is_none()));
         let words = words.join("; ");
-        let trend = if is_of_roads { trend.after(lineage.trend) } else { 0 };
+        // Elsewhere the change is all that can move the cost.
+        let trend = if is_of_roads || had_rings || limit.is_some() { trend.after(lineage.trend) } else { 0 };
         let has_prizes = draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
         let lineage = Lineage { variant_of: ancestors, trend, ..lineage };
         notes::write(&mut draft.legend, has_prizes, lineage, [&origin, &words], loss);
@@ -239,6 +249,7 @@ impl Change {
     fn import_again(
         &self,
         draft: Draft,
+        stated: &Stated,
         words: &mut Vec<String>,
         trend: &mut Trend,
         budget: &Budget,
@@ -257,7 +268,7 @@ impl Change {
             sites::multiply(survey.sites.iter_mut().filter_map(|site| site.revenue.as_mut()), factor)
         })?;
         for site in &self.site {
-            words.push(sites::change_along_roads(&mut survey.sites, site)?);
+            words.push(sites::change_along_roads(&mut survey.sites, stated, site)?);
         }
         trend.add_sites(&terms, &survey.sites, rules.transit);
         let left_out = survey.sites.iter().filter(|site| !site.stays).map(|site| site.id.clone()).collect();
@@ -282,7 +293,7 @@ impl Change {
         Ok(())
     }
 
-    fn edit(&self, draft: &mut Draft, words: &mut Vec<String>) -> Result<(), ImportError> {
+    fn edit(&self, draft: &mut Draft, stated: &Stated, words: &mut Vec<String>) -> Result<(), ImportError> {
         if self.reach.is_some() {
             return Err(ImportError("only a plan along roads has a reach".into()));
         }
@@ -291,7 +302,7 @@ impl Change {
         }
         self.factor(words)?.iter().try_for_each(|factor| sites::multiply_in_graph(draft, factor))?;
         for site in &self.site {
-            words.push(sites::change_in_graph(draft, site)?);
+            words.push(sites::change_in_graph(draft, stated, site)?);
         }
         Ok(())
     }

@@ -15,8 +15,19 @@ pub fn too_old() -> ImportError {
     ImportError("this file was made by an older release; import it again first".into())
 }
 
+/// For a change that rests on a term which the file may have lost.
+pub fn forgotten(term: &str) -> ImportError {
+    ImportError(format!(
+        "this file was made by an older release, which did not keep {term}; import it again first"
+    ))
+}
+
+pub fn is_forced_or_banned(draft: &Draft) -> bool {
+    draft.legend.iter().any(|entry| matches!(entry, Entry::Forced(..) | Entry::Banned(_)))
+}
+
 pub fn recipe(draft: &Draft) -> Result<Recipe, ImportError> {
-    if draft.legend.iter().any(|entry| matches!(entry, Entry::Forced(..) | Entry::Banned(_))) {
+    if is_forced_or_banned(draft) {
         return Err(ImportError("change the original first, and then force or ban its routes".into()));
     }
     draft.recipe().filter(|recipe| recipe.is_current()).cloned().ok_or_else(too_old)

@@ -34,8 +34,8 @@ impl Change {
         let (replaced, mut front) = (front.len(), Draft { legend: front, ..Draft::default() });
         let (origin, mut words) = notes::take(&mut front).unwrap_or((old_name.replace('`', "'"), Vec::new()));
 
-        let (old, has_limit) = (origin::recipe(&draft).ok()?, file.manifest.facts.limit.is_some());
-        let (mut new, mut trend) = (old.clone(), Trend { may_rise: has_limit, may_fall: has_limit });
+        let old = origin::recipe(&draft).ok()?;
+        let (mut new, mut trend) = (old.clone(), Trend { may_rise: false, may_fall: false });
         self.change_tariffs(&mut new, &draft, &mut words, &mut trend).ok()?;
         let repricing = Repricing::new(&file, &draft, [&old, &new])?;
 

@@ -1,15 +1,17 @@
 //! A site that is added, left out, or wanted on other terms.
 
 use super::forcing::set_demand;
+use super::origin;
 use super::routes::{place, vertex};
 use crate::amounts::decimal;
 use crate::error::quote;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
+use crate::model::stated::Stated;
 use crate::read::site::{Demand, Site};
-use crate::{ImportError, earth};
+use crate::{ImportError, earth, limits};
 use api::Decimal;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use steiner::format::Amount;
 
 /// An id may have a `=` of its own, before its place.
@@ -35,7 +37,7 @@ fn terms(text: &str) -> Result<(&str, Option<Demand>, String), ImportError> {
     Ok((site.trim(), demand, words))
 }
 
-pub fn change_along_roads(sites: &mut Vec<Site>, text: &str) -> Result<String, ImportError> {
+pub fn change_along_roads(sites: &mut Vec<Site>, stated: &Stated, text: &str) -> Result<String, ImportError> {
     let (named, demand, words) = terms(text)?;
     let placed =
         named.rsplit_once('@').and_then(|(id, at)| Some((id, Some(earth::to_centimetres(place(at)?)))));
@@ -44,7 +46,17 @@ pub fn change_along_roads(sites: &mut Vec<Site>, text: &str) -> Result<String, I
     if known.is_none() && at.is_none() {
         return Err(ImportError(format!("no site has the id {}; a new one is ID@LAT,LON", quote(id))));
     }
-    sites.extend(known.is_none().then(|| Site { id: id.into(), name: id.into(), ..Site::default() }));
+    if known.is_none() {
+        if stated.may_lack_protection && sites.iter().all(|site| site.is_protected) {
+            return Err(origin::forgotten("whether a new site is protected"));
+        }
+        sites.push(Site {
+            id: id.into(),
+            name: id.into(),
+            is_protected: stated.protects_all,
+            ..Site::default()
+        });
+    }
     let number = known.unwrap_or(sites.len() - 1);
     let site = &mut sites[number];
     site.at = at.or(site.at);
@@ -75,7 +87,19 @@ pub fn newcomers(draft: &Draft, left_out: &HashSet<String>) -> Option<String> {
     })
 }
 
-pub fn change_in_graph(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
+/// Of the sites for which a rule gives way, and did not in the original. Its cost is for a stricter rule.
+pub fn newly_exempt(draft: &Draft, before: &BTreeMap<String, usize>) -> Option<String> {
+    let new = limits::exempt(draft).into_iter().filter(|own| !before.contains_key(&own.0));
+    let sites = Vec::from_iter(new.map(|own| own.1));
+    let what = if draft.protected.is_empty() {
+        "too far for the longest route"
+    } else {
+        "protected only up to the one way in"
+    };
+    (!sites.is_empty()).then(|| format!("This leaves {} {what}: {}.", draft.names(&sites), sites.len()))
+}
+
+pub fn change_in_graph(draft: &mut Draft, stated: &Stated, text: &str) -> Result<String, ImportError> {
     let (named, demand, words) = terms(text)?;
     let unknown = || {
         format!(
@@ -85,11 +109,24 @@ pub fn change_in_graph(draft: &mut Draft, text: &str) -> Result<String, ImportEr
     };
     let site = vertex(draft, named).ok_or_else(|| ImportError(unknown()))?;
     let (number, revenue) = (site as u32 + 1, revenue(draft, site));
-    if draft.legend.iter().filter_map(Entry::gate).any(|own| own.contains(&number)) {
+    let is_a_candidates = |(ground, gate): (&usize, &usize)| [ground, gate].contains(&&site);
+    if draft.legend.iter().filter_map(Entry::gate).any(|own| own.contains(&number))
+        || draft.plots().iter().chain(&draft.terms.yards).any(is_a_candidates)
+    {
         return Err(ImportError(format!(
             "{} has an `opening_cost`; import it with its new terms",
             draft.name(site)
         )));
+    }
+    let is_held = draft.legend.iter().any(|entry| matches!(entry, Entry::Held(own, None) if *own == number));
+    let was = draft.demands.get(&site).filter(|_| !is_held).cloned();
+    if stated.may_lack_protection && was.is_none() && demand.is_some() && !draft.protected.contains(&site) {
+        return Err(origin::forgotten("the `protect` of a town that is not served"));
+    } else if stated.may_lack_capacities
+        && (was != demand && demand == Some(Demand::Root))
+        && !draft.terms.capacities.contains_key(&site)
+    {
+        return Err(origin::forgotten("the `capacity` of a town that is no exchange"));
     }
     draft
         .legend
@@ -97,17 +134,26 @@ pub fn change_in_graph(draft: &mut Draft, text: &str) -> Result<String, ImportEr
     draft.legend.extend((demand == Some(Demand::Required)).then_some(Entry::Required(number)));
     let kept = revenue.filter(|_| !matches!(demand, Some(Demand::Prize(_))));
     draft.legend.extend(kept.map(|revenue| Entry::Revenue(number, revenue)));
-    let stated = |entry: &Entry| {
-        if let Entry::Premises(own, count) = *entry { (own == number).then_some(count) } else { None }
-    };
-    let known = draft.terms.premises.get(&site).copied().filter(|&count| count > 0);
-    let count = draft.legend.iter().find_map(stated).or(known).unwrap_or(1);
-    draft
-        .terms
-        .premises
-        .insert(site, count * u32::from(demand.as_ref().is_some_and(|own| *own != Demand::Root)));
+    count_premises(draft, site, [&was, &demand]);
     set_demand(draft, site, demand)?;
     Ok(format!("{} {words}", draft.name(site).replace('`', "")))
+}
+
+/// Against a capacity, as it goes from one demand to another. Only a site has any.
+fn count_premises(draft: &mut Draft, town: usize, [was, demand]: [&Option<Demand>; 2]) {
+    let is_a_site = |demand: &Option<Demand>| demand.as_ref().is_some_and(|own| *own != Demand::Root);
+    let listed = draft.legend.iter().find_map(|entry| match *entry {
+        Entry::Premises(own, count) if own as usize == town + 1 => Some(count),
+        _ => None,
+    });
+    let known = draft.terms.premises.get(&town).copied().filter(|&count| count > 0 || is_a_site(was));
+    let count = listed.or(known).unwrap_or(1);
+    if was != demand {
+        // A written file has them only in its section.
+        let is_lost = listed.is_none() && count != 1 && !is_a_site(demand);
+        draft.legend.extend(is_lost.then_some(Entry::Premises(town as u32 + 1, count)));
+        draft.terms.premises.insert(town, count * u32::from(is_a_site(demand)));
+    }
 }
 
 /// A town that is required, or on a forced route, is a terminal, and its revenue is in the legend.

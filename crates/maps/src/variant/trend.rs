@@ -1,7 +1,8 @@
 //! Which way a change can move the cost.
 //!
-//! Along roads a site is offered only its nearest drops, so a change to the roads or the sites may offer it others. If the
-//! optimum then moves the wrong way, the difference is not that of the change, and is never called proved.
+//! Along roads a site is offered only its nearest drops, so a change to the roads or the sites may offer it others. And a rule
+//! gives way where the map leaves no choice, so a ban may loosen it. If the optimum then moves the wrong way,
+//! the difference is not that of the change, and is never called proved.
 
 use crate::earth::Position;
 use crate::read::site::Site;

@@ -11,8 +11,7 @@ const OTHER_REVENUES: &str = "they have other revenues to forgo";
 const NO_SITES: &str = "one of them has only its cables, and no fees or revenues";
 const NO_CABLES: &str = "one of them has only its sites, and no cables";
 const OTHER_RULES: &str = "one of them has the drops of an older release; import that again";
-const OTHER_DROPS: &str =
-    "the change alone cannot do that, but the cheaper plan was offered drops that the other was not";
+const OTHER_DROPS: &str = "the change alone cannot do that, but the cheaper plan was offered drops that the other was not, or its protection or longest route gave way";
 /// A new tariff may have every stretch priced to another number of places. Either of these is more than that comes to.
 const ROUNDING: f64 = 0.1;
 const ROUNDING_SHARE: f64 = 1e-4;

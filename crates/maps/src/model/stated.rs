@@ -1,0 +1,31 @@
+//! What the user stated of the rules, and a file's sections cannot say. A variant derives its rules from both.
+
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Not;
+
+/// Its vertices count from 1. Along roads the legend's sites have their own terms.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Stated {
+    /// By `--protect all`, which holds for a site that is added too.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub protects_all: bool,
+    /// Whether its Protection section was written by hand. Each edge is then a trench of its own, wherever it lies.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub is_written: bool,
+    /// The protected towns that are not served for now.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub protected: BTreeSet<u32>,
+    /// Of the towns that are no exchanges for now.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub capacities: BTreeMap<u32, u32>,
+    /// Of all towns, while no capacity counts them.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub premises: BTreeMap<u32, u32>,
+    /// 0.6 kept no such record, so what comes from one of its files may have lost some of these terms.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub may_lack_protection: bool,
+    #[serde(skip_serializing_if = "Not::not")]
+    pub may_lack_capacities: bool,
+}
