@@ -108,9 +108,17 @@ pub struct Rounded {
     pub cost: Option<Decimal>,
     /// The ends of that tree's edges, if it is proved and is not the answer's. `check` holds the two against each other.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<Vec<u32>>>)]
-    pub tree: Option<Vec<[u32; 2]>>,
+    #[schema(value_type = Option<Vec<Vec<f64>>>)]
+    pub tree: Option<Vec<RoundedEdge>>,
 }
+
+/// Its ends, and with a longest route its cost, if it is one of parallel edges.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RoundedEdge(
+    pub u32,
+    pub u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")] pub Option<Decimal>,
+);
 
 pub type Edge = (u32, u32, Decimal);
 

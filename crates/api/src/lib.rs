@@ -23,7 +23,9 @@ mod serial;
 mod upload;
 
 pub use access::{REVOKED_MACHINES, Revoked, RevokedMachines, Role};
-pub use answer::{Acknowledged, Answer, Edge, JobEntry, JobList, Origin, Rounded, Start, Status, TimeLeft};
+pub use answer::{
+    Acknowledged, Answer, Edge, JobEntry, JobList, Origin, Rounded, RoundedEdge, Start, Status, TimeLeft,
+};
 pub use certificate::{ByteRange, Collection};
 pub use client::Client;
 pub use connection::{cryptography, roots};

@@ -1,7 +1,7 @@
 //! A job's answer, with what its plan is drawn from.
 
 use crate::input::any_rounding;
-use crate::map::Map;
+use crate::map::{Map, Tree};
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::remote::Session;
@@ -57,12 +57,15 @@ impl Fetch<'_> {
         }
         let (packed, file) =
             (self.session.tree(self.job).await?, started.as_deref().unwrap_or(country.file()));
-        let (answer, numbered) = match self.as_json && !self.files.no_edges {
-            _ if packed.is_rounded() => (self.answer(true).await?, None),
-            true => (packed.listed(file)?, None),
-            false => packed.numbered(file)?,
+        let (answer, tree) = match self.as_json && !self.files.no_edges {
+            _ if packed.is_rounded() => (self.answer(true).await?, Tree::Listed),
+            true => (packed.listed(file)?, Tree::Listed),
+            false => {
+                let passed = packed.passed(file)?;
+                (Answer::clone(&passed), Tree::Passed(passed.into()))
+            }
         };
         seen::remember(&answer);
-        Ok((answer, Some(Map::InPieces(country.into(), numbered))))
+        Ok((answer, Some(Map::InPieces(country.into(), tree))))
     }
 }

@@ -3,14 +3,12 @@
 use crate::input::Input;
 use anyhow::{Context, Result, ensure};
 use api::{Answer, Status};
-use maps::Budget;
 use maps::gis::write::Spool;
 use maps::gis::{Dataset, Format, Source};
-use maps::plan::{Drawing, Figures, Plan};
-use rayon::prelude::*;
+use maps::plan::{Drawing, Figures, Passed, Plan};
+use maps::{Atlas, Budget};
 use serde_json::value::RawValue;
 use std::path::{Path, PathBuf};
-use steiner::format::Amount;
 
 /// It is read once, since it may be a pipe.
 pub struct Opened {
@@ -107,17 +105,20 @@ impl Opened {
         serde_json::Deserializer::from_slice(self.bytes()).into_iter()
     }
 
-    /// Its one answer as a plan's file, if the instance is to be found and has places.
+    /// Its one answer, with the instance that it is about, if that is to be found and has places.
+    pub fn placed(&self) -> Option<(Atlas, Passed<'static>)> {
+        let [answer] = <[_; 1]>::try_from(self.answers()).ok().filter(|[own]| own.edges.is_some())?;
+        instance_of(&answer, &self.path).filter(|(atlas, _)| atlas.is_geographic())
+    }
+
+    /// The same as a plan's file.
     pub fn drawn(&self) -> Option<Self> {
-        let [answer] = <[_; 1]>::try_from(self.answers()).ok()?;
         let mut plan = Vec::new();
-        if let Some(own) = self.plan_in_pieces(&answer) {
-            own.write_geojson(&mut plan).ok()?;
-        } else {
-            let Input { bytes, loaded, .. } =
-                answer.edges.as_ref().and_then(|_| instance_of(&answer, &self.path))?;
-            let atlas = loaded.atlas(&bytes).ok().filter(maps::Atlas::is_geographic)?;
-            atlas.plan(&answer).write_geojson(&mut plan).ok()?;
+        match self.country() {
+            Some(own) => own.write_geojson(&mut plan).ok()?,
+            None => {
+                self.placed().and_then(|(atlas, answer)| atlas.plan(&answer).write_geojson(&mut plan).ok())?
+            }
         }
         Some(Self { path: self.path.clone(), files: vec![(self.files[0].0.clone(), plan)], layer: None })
     }
@@ -138,7 +139,7 @@ impl Opened {
             .transpose()
     }
 
-    fn drawing(&self) -> Result<Drawing> {
+    pub fn drawing(&self) -> Result<Drawing> {
         Ok(Drawing::read(&self.dataset(), &Budget::unlimited())?)
     }
 
@@ -151,52 +152,63 @@ impl Opened {
         self.objects()
             .try_for_each(|object| object.map(drop))
             .with_context(|| self.path.display().to_string())?;
-        let atlas =
-            |answer| instance_of(answer, &self.path).and_then(|input| input.loaded.atlas(&input.bytes).ok());
-        let of = |answer| {
-            atlas(answer).map_or_else(|| Figures::of_answer(answer), |atlas| atlas.plan(answer).figures())
+        let of = |answer| match instance_of(answer, &self.path) {
+            Some((atlas, answer)) => Ok(atlas.plan(&answer).figures()),
+            None => self.ensure_unrefuted(answer).map(|()| Figures::of_answer(answer)),
         };
-        Ok(answers
+        answers
             .iter()
-            .map(|own| self.plan_in_pieces(own).map_or_else(|| of(own), |plan| plan.figures()))
-            .collect())
+            .map(|own| self.plan_in_pieces(own).map_or_else(|| of(own), |plan| Ok(plan.figures())))
+            .collect()
+    }
+
+    /// Fails if the very instance that it names is at hand, and shows it to be wrong.
+    pub fn ensure_unrefuted(&self, answer: &Answer) -> Result<()> {
+        let is_named = |input: &Input| answer.instance.is_some() && answer.instance == input.loaded.hash();
+        let mut inputs = paths_of_instance(answer, &self.path).filter_map(|file| Input::read_map(&file).ok());
+        let passed = inputs.find(is_named).map(|input| Passed::new(&input.bytes, answer)).transpose();
+        passed.map(drop).with_context(|| self.path.display().to_string())
     }
 
     /// The answer to this very instance that it holds, as such or as a plan. Of several it is the last.
-    pub fn own_answer(&self, input: &Input) -> Option<Answer> {
+    /// It fails if that is wrong.
+    pub fn own_answer(&self, input: &Input) -> Result<Option<Passed<'static>>> {
         self.own_among(self.answers(), input)
     }
 
     /// The same, given its [`Self::answers`].
-    pub fn own_among(&self, mut answers: Vec<Answer>, input: &Input) -> Option<Answer> {
+    pub fn own_among(&self, mut answers: Vec<Answer>, input: &Input) -> Result<Option<Passed<'static>>> {
         if answers.is_empty() && !self.is_answer() {
             // A plan with no places on Earth cannot be read as one, and is refused later.
             answers.extend(
                 self.drawing().ok().and_then(|plan| input.loaded.atlas(&input.bytes).ok()?.answer_of(&plan)),
             );
         }
-        answers.into_iter().rfind(|answer| answer.instance.is_some() && fits(answer, input))
+        let own = answers.into_iter().rfind(|own| own.instance.is_some() && may_fit(own, input));
+        Ok(own.map(|own| Passed::owning(&input.bytes, own)).transpose()?)
     }
 }
 
-/// Whether it names no other instance, and its tree, or that there is none, is true of this one.
-pub fn fits(answer: &Answer, input: &Input) -> bool {
+/// Whether it names no other instance, and has a tree, or says that there is none where that may be so.
+pub fn may_fit(answer: &Answer, input: &Input) -> bool {
     let Some(instance) = input.loaded.file() else { return false };
-    let edge = |(from, to, cost): &api::Edge| Some((*from, *to, Amount::parse(cost.as_str())?));
-    let edges =
-        answer.edges.as_ref().and_then(|edges| edges.par_iter().map(edge).collect::<Option<Vec<_>>>());
-    let cost = answer.cost.as_ref().and_then(|cost| Amount::parse(cost.as_str()));
+    // Only a search shows that capacities leave no plan.
+    let may_have_none = || {
+        instance.exchanges().is_some_and(|terms| !terms.capacities.is_empty())
+            || proof::Instance::parse_rounded(&input.bytes, Some(0)).is_ok_and(|own| !own.is_feasible())
+    };
     answer.instance.as_ref().is_none_or(|hash| hash == instance.hash())
-        && match edges.zip(cost) {
-            Some((edges, cost)) => instance.check(&edges, &cost).is_ok(),
-            None => answer.status == Status::Infeasible && !instance.is_feasible(),
-        }
+        && (answer.edges.is_some() || answer.status == Status::Infeasible && may_have_none())
 }
 
 /// An answer has only vertex numbers. The rest is in its instance, which is sought under its name, beside it or here.
-fn instance_of(answer: &Answer, path: &Path) -> Option<Input> {
-    let read = |file: PathBuf| Input::read_map(&file).ok().filter(|input| fits(answer, input));
-    paths_of_instance(answer, path).find_map(read)
+fn instance_of(answer: &Answer, path: &Path) -> Option<(Atlas, Passed<'static>)> {
+    paths_of_instance(answer, path).find_map(|file| {
+        let input = Input::read_map(&file).ok().filter(|input| may_fit(answer, input))?;
+        let (atlas, answer) =
+            rayon::join(|| input.loaded.atlas(&input.bytes), || Passed::owning(&input.bytes, answer.clone()));
+        atlas.ok().zip(answer.ok())
+    })
 }
 
 fn paths_of_instance(answer: &Answer, path: &Path) -> impl Iterator<Item = PathBuf> {

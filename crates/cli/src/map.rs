@@ -7,16 +7,25 @@ use api::Answer;
 use indicatif::MultiProgress;
 use maps::Atlas;
 use maps::gis::write::Spool;
-use maps::plan::{Country, Detail, Laying, Plan};
+use maps::plan::{Country, Detail, Laying, Passed, Plan};
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 use std::sync::Mutex;
 
 pub enum Map {
-    Whole(Box<Atlas>),
-    /// Nothing of it is unpacked until there is an answer. Any numbers stand for that one's edges.
-    InPieces(Box<Country>, Option<Vec<u32>>),
+    /// With its file, for the checker.
+    Whole(Box<Atlas>, Vec<u8>),
+    /// Nothing of it is unpacked until there is an answer.
+    InPieces(Box<Country>, Tree),
+}
+
+/// What stands for an answer's edges.
+pub enum Tree {
+    Listed,
+    /// Their places in the file.
+    Numbered(Vec<u32>),
+    Passed(Box<Passed<'static>>),
 }
 
 pub enum Drawn {
@@ -26,15 +35,27 @@ pub enum Drawn {
 
 impl Map {
     pub fn is_of_roads(&self) -> bool {
-        !matches!(self, Self::Whole(atlas) if !atlas.is_of_roads())
+        !matches!(self, Self::Whole(atlas, _) if !atlas.is_of_roads())
     }
 
     pub fn draw(&self, answer: &Answer, needs_rows: bool) -> Result<Drawn> {
+        let answer = match self {
+            Self::Whole(_, file) => &Passed::new(file, answer)?,
+            Self::InPieces(country, Tree::Listed) => &Passed::new(country.file(), answer)?,
+            Self::InPieces(country, Tree::Numbered(edges)) => {
+                &Passed::numbered(country.file(), answer, edges)?
+            }
+            Self::InPieces(_, Tree::Passed(answer)) => answer,
+        };
+        self.draw_passed(answer, needs_rows)
+    }
+
+    pub fn draw_passed(&self, answer: &Passed, needs_rows: bool) -> Result<Drawn> {
         match self {
-            Self::Whole(atlas) => Ok(Drawn::Whole(atlas.plan_of_its_job(answer))),
-            Self::InPieces(country, numbered) => match country.lay_answer(answer, numbered.as_deref()) {
+            Self::Whole(atlas, _) => Ok(Drawn::Whole(atlas.plan_of_its_job(answer))),
+            Self::InPieces(country, _) => match country.lay(answer) {
                 Some(laying) => Drawn::by_districts(laying, answer, needs_rows),
-                None => Ok(Drawn::Whole(country.whole(answer, numbered.as_deref())?)),
+                None => Ok(Drawn::Whole(country.whole(answer)?)),
             },
         }
     }
@@ -60,7 +81,7 @@ pub fn plan_in_pieces(path: &Path, answer: &Answer) -> Option<Plan<Spool>> {
     let country = Country::new(file, Detail::default())
         .ok()
         .filter(|own| answer.instance.as_deref() == Some(own.hash()))?;
-    country.lay_answer(answer, None)?.draw(answer, &progress(answer)).ok()
+    country.lay(&Passed::new(country.file(), answer).ok()?)?.draw(answer, &progress(answer)).ok()
 }
 
 fn progress(answer: &Answer) -> impl Fn(f64) + Sync {

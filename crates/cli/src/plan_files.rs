@@ -3,7 +3,7 @@
 use crate::bill::show_bill;
 use crate::exit::Exit;
 use crate::formats;
-use crate::map::{Drawn, Map};
+use crate::map::{Drawn, Map, Tree};
 use crate::{output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::Answer;
@@ -19,7 +19,7 @@ use std::path::PathBuf;
 const NO_ROOM: &str = "the memory ran out while the plan was drawn, so its bill and files are missing or old. \
                        `gridwise plan` makes them from an answer in JSON";
 
-/// Each has about two cables.
+/// The cables of fewer go on in further worksheets.
 const MOST_SITES_OF_WORKBOOK: u64 = 1 << 20;
 const MOST_SITES_OF_SHAPEFILES: u64 = 5_000_000;
 
@@ -189,7 +189,7 @@ impl PlanFiles {
             return Ok(None);
         }
         if self.draws_by_districts(file)? {
-            return Ok(Some(Map::InPieces(self.country(file.to_vec())?.into(), None)));
+            return Ok(Some(Map::InPieces(self.country(file.to_vec())?.into(), Tree::Listed)));
         }
         if let Some(instance) = loaded.file() {
             detail.check(instance)?;
@@ -197,7 +197,16 @@ impl PlanFiles {
         let atlas = loaded.atlas(file)?;
         atlas.check(&detail)?;
         let atlas = atlas.in_detail(detail);
-        self.prepare(&atlas).map(|()| Some(Map::Whole(atlas.into())))
+        self.ensure_formats_hold(atlas.required_sites())?;
+        self.prepare(&atlas).map(|()| Some(Map::Whole(atlas.into(), file.to_vec())))
+    }
+
+    /// Refuses as [`Self::map`] will, before the file becomes a job.
+    pub fn try_out(&self, file: &[u8]) -> Result<()> {
+        match self.draws_by_districts(file)? {
+            true => self.country(file.to_vec()).map(drop),
+            false => self.map(file, &Loaded::read(file)?, true).map(maps::drop_aside),
+        }
     }
 
     pub fn draws_by_districts(&self, file: &[u8]) -> Result<bool> {

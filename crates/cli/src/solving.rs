@@ -1,16 +1,19 @@
 //! The flags that say how to solve an instance, and the tree to start from.
 
 use crate::input::{Input, any_rounding, read_answer, seconds, share};
-use crate::layers::{self, Opened};
+use crate::layers::Opened;
 use anyhow::{Context, Result, ensure};
 use api::Assurance;
+use maps::Atlas;
+use maps::plan::{Passed, start_of};
 use peer::loader::JobSettings;
 use protocol::JobView;
 use search::synthetic::Synthetic;
+use serde_json::value::RawValue;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use steiner::Settings;
-use steiner::format::start;
+use steiner::format::{Amount, start};
 
 /// What `solve` and `submit` share.
 #[derive(clap::Args)]
@@ -36,8 +39,7 @@ pub struct Solving {
 
     /// Start from the tree of an earlier answer, or from a plan's --gpkg or --geojson. The new answer is no worse
     ///
-    /// A plan is matched by place, and an answer by its edges' ends, so either may be from an older version of the file.
-    /// Edges that are gone are replaced.
+    /// Either may be from an older version of the file, and is then matched by place. Edges that are gone are replaced.
     #[arg(long, value_name = "ANSWER.json|PLAN")]
     pub start: Option<PathBuf>,
 
@@ -117,34 +119,44 @@ fn with_start(path: &Path, mut bytes: Vec<u8>, answer: Option<&Opened>) -> Resul
     Ok(bare.bytes)
 }
 
-/// By place, unless it is about this very file, or is an answer that has no places.
+/// Edge for edge wherever that can be told, and otherwise by place.
 fn read_start(given: &Opened, input: &Input) -> Result<Vec<u8>> {
-    if let Some(edges) = given.own_answer(input).and_then(|answer| answer.edges) {
-        return Ok(start::write(edges.into_iter().map(|(from, to, _)| [from, to])));
+    let atlas = || input.loaded.atlas(&input.bytes);
+    if !given.is_answer() {
+        return Ok(atlas()?.start_along(&given.drawing()?)?);
     }
-    let by_numbers =
-        || start_of_answer(given.bytes(), &input.name).with_context(|| given.path.display().to_string());
-    let Some(plan) = given.plan()? else { return by_numbers() };
-    let atlas = input.loaded.atlas(&input.bytes)?;
-    // The tree of an answer that names no instance may still be one of this file's, and is then best left as it is.
-    let fits = given.answers().iter().any(|answer| layers::fits(answer, input));
-    if given.is_answer() && (fits || !atlas.is_geographic()) {
-        return by_numbers();
+    let mut answers = given.answers();
+    let own = answers.iter().rposition(|own| own.edges.is_some() && own.instance == input.loaded.hash());
+    let is_own = own.is_some();
+    let answer = own.or((answers.len() == 1).then_some(0)).map(|own| answers.swap_remove(own));
+    // Whichever file it names, its tree may be one of this file's. A start that is wrong is repaired.
+    if let Some((answer, instance)) = answer.zip(input.loaded.file())
+        && let Some(edges) = &answer.edges
+        && (is_own || Passed::new(&input.bytes, &answer).is_ok())
+    {
+        return Ok(start_of(edges, instance));
     }
-    Ok(start::write(atlas.edges_along(&plan)?.into_iter()))
+    if let Some((old, answer)) = given.placed()
+        && let Some(atlas) = Some(atlas()?).filter(Atlas::is_geographic)
+    {
+        return Ok(atlas.start_from(&old, &answer, false)?);
+    }
+    start_of_answer(given.bytes(), &input.name).with_context(|| given.path.display().to_string())
 }
 
 fn start_of_answer(text: &[u8], name: &str) -> Result<Vec<u8>> {
     #[derive(serde::Deserialize)]
     struct Tree {
         name: Option<String>,
-        edges: Option<Vec<Ends>>,
+        edges: Option<Vec<Edge>>,
     }
     #[derive(serde::Deserialize)]
-    struct Ends(u32, u32, #[serde(default)] serde::de::IgnoredAny);
+    struct Edge(u32, u32, #[serde(default)] Option<Box<RawValue>>);
 
     let edges = read_answer(text, name, |tree: &Tree| &tree.name)?.edges.context("the answer has no tree")?;
-    Ok(start::write(edges.iter().map(|&Ends(from, to, _)| [from, to])))
+    let amount = |cost: &RawValue| Some(Amount::parse(cost.get())?.to_string());
+    let listed = |Edge(from, to, cost)| (from, to, cost.as_deref().and_then(amount).unwrap_or_default());
+    Ok(start::write_with_costs(edges.into_iter().map(listed)))
 }
 
 /// No plan costs less than nothing, so that needs no search. Only a certificate does.

@@ -33,7 +33,12 @@ impl Instance {
         let start = file.start().and_then(|given| {
             let joined =
                 || mended(&map, &Forest::of_edges(&map, given.edges.iter().copied()), 0, &Stop::default());
-            let forest = Forest::of_plan(&map, &given.given).or_else(|| joined().ok())?;
+            // This leaves out an edge that joins two exchanges, and any that none leads to.
+            let as_given =
+                Some(Forest::of_edges(&map, given.given.iter().copied())).filter(|own| own.is_plan(&map));
+            let is_amiss = as_given.as_ref().is_none_or(|own| own.edges().count() < given.given.len());
+            let joined = is_amiss.then(joined).and_then(Result::ok);
+            let forest = as_given.into_iter().chain(joined).min_by_key(|own| own.cost(&map))?;
             let edges = forest.sorted_edges();
             Some(Start {
                 solution: Some(forest.solution(&map)),

@@ -1,7 +1,7 @@
 //! From the protocol's view of a job to the answer that a user sees, on a fleet or alone.
 
-use crate::loader::{JobSettings, Loaded, fall_back_on_start};
-use api::{Answer, Assurance, Rounded, TimeLeft};
+use crate::loader::{JobSettings, Loaded, fall_back_on_start, shown_edges};
+use api::{Answer, Assurance, Rounded, RoundedEdge, TimeLeft};
 use protocol::{JobOptions, JobView, Status};
 use rayon::prelude::*;
 use search::Solution;
@@ -17,6 +17,8 @@ pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
     let until_limit = view.options.time_limit.map(|limit| limit.saturating_sub(view.elapsed).as_secs_f64());
     let gap = cost.map(|cost| units.gap(cost, view.lower_bound));
     let more_notes = maps::may_lack_notes(&settings.notes).then(|| MORE_NOTES.to_owned());
+    // A rule's search is always checked, but its bound is then somebody's word.
+    let is_vouched = settings.origin.as_ref().is_some_and(|origin| origin.vouched_by.is_some());
     Answer {
         job: view.job.to_string(),
         name: view.options.name.clone(),
@@ -37,7 +39,7 @@ pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
         time_left: TimeLeft::new(view.seconds_left, until_limit).filter(|_| !status(view.status).has_ended()),
         priority: view.options.priority,
         acknowledged: None,
-        assurance: if view.is_bound_checked { settings.assurance } else { Assurance::Plain },
+        assurance: if view.is_bound_checked && !is_vouched { settings.assurance } else { Assurance::Plain },
         ended_by: view.ended_by.map(|peer| peer.address.to_string()),
         failure: view.failure.clone(),
         rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None, tree: None }),
@@ -73,6 +75,8 @@ pub fn with_edges(answer: Answer, view: &JobView, loaded: &Loaded) -> Option<Ans
 
 pub(crate) fn with_trees(mut answer: Answer, trees: &Trees, loaded: &Loaded) -> Option<Answer> {
     answer.instance = loaded.hash();
+    // Another release may have made another tree of it.
+    answer.start = loaded.start().filter(|_| answer.start.is_some()).or(answer.start);
     if let Some(best) = trees.cheapest.as_ref().or(trees.best.as_ref()) {
         answer = loaded.with_tree(answer, best)?;
     }
@@ -83,9 +87,15 @@ pub(crate) fn with_trees(mut answer: Answer, trees: &Trees, loaded: &Loaded) -> 
         answer.notes = instance.notes().to_vec();
         // Trees that tie after rounding differ in the file's numbers, and a certificate may be about any of them.
         let best = trees.best.as_ref().filter(|_| answer.status == api::Status::OptimalRounded);
-        let best = best.and_then(|best| loaded.stated_edges(best)).map(|edges| ends(&edges));
+        let best = best.and_then(|best| loaded.stated_edges(best)).map(|own| shown_edges(instance, own));
+        let named = |(from, to, cost): api::Edge| {
+            let needs_cost = instance.routes().is_some() && instance.edges_between(from, to).nth(1).is_some();
+            RoundedEdge(from, to, needs_cost.then_some(cost))
+        };
+        let tree = |edges: Vec<api::Edge>| Vec::from_iter(edges.into_iter().map(named));
         if let Some(rounded) = &mut answer.rounded {
-            rounded.tree = best.filter(|best| Some(best) != answer.edges.as_deref().map(ends).as_ref());
+            rounded.tree =
+                best.map(tree).filter(|best| Some(best) != answer.edges.clone().map(tree).as_ref());
         }
     }
     Some(answer)
@@ -106,10 +116,6 @@ pub fn with_numbers(answer: Answer, view: &JobView, loaded: &Loaded) -> Option<(
     });
     let (hash, notes) = (loaded.hash(), instance.notes().to_vec());
     Some((Answer { instance: hash, notes, edges: Some(Vec::new()), ..answer }, Some(edges)))
-}
-
-fn ends<Cost>(edges: &[(u32, u32, Cost)]) -> Vec<[u32; 2]> {
-    edges.iter().map(|&(from, to, _)| [from, to]).collect()
 }
 
 pub(crate) fn resumes(options: &JobOptions) -> Option<String> {

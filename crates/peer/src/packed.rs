@@ -3,12 +3,11 @@
 //! Whoever has the file makes the edges of it, and so verifies the tree: a peer's child, or `gridwise result`.
 
 use crate::answer::{Trees, with_trees};
-use crate::loader::{JobSettings, Loaded, json_number};
+use crate::loader::{JobSettings, Loaded};
 use api::{Answer, Error, ErrorKind};
+use maps::plan::{InPieces, Passed};
 use protocol::JobView;
-use rayon::prelude::*;
 use steiner::format::{Scale, plans, start};
-use steiner::graph::Edge;
 
 pub struct PackedAnswer {
     /// It lacks all that takes the file.
@@ -64,56 +63,32 @@ impl PackedAnswer {
 
     /// With its edges.
     pub fn listed(&self, file: &[u8]) -> Result<Answer, Error> {
-        let Some((answer, Edges(edges, scale), _)) = self.piecewise(file) else {
-            return Ok(self.loaded(file)?.1);
-        };
-        let listed =
-            |(_, Edge { ends, cost }): (_, Edge)| (ends[0] + 1, ends[1] + 1, json_number(scale.amount(cost)));
-        Ok(Answer { edges: Some(edges.into_par_iter().map(listed).collect()), ..answer })
+        let Some((answer, edges)) = self.piecewise(file) else { return Ok(self.loaded(file)?.1) };
+        Ok(Answer { edges: Some(edges.listed()), ..answer.into_answer() })
     }
 
-    /// The same, but its list may be empty, with the edges' places in the file beside it. Those take a sixth of the memory.
-    pub fn numbered(&self, file: &[u8]) -> Result<(Answer, Option<Vec<u32>>), Error> {
+    /// For its plan. Its list may be empty.
+    pub fn passed(&self, file: &[u8]) -> Result<Passed<'static>, Error> {
         match self.piecewise(file) {
-            Some((answer, _, numbers)) => Ok((answer, Some(numbers))),
-            None => Ok((self.loaded(file)?.1, None)),
+            Some((answer, _)) => Ok(answer),
+            None => self.loaded(file).and_then(|(loaded, answer)| pass(file, &loaded, answer)),
         }
     }
 
     /// Without the file's graph, if that is in pieces. The checker must find the edges to be a plan, at the answer's cost.
-    fn piecewise(&self, file: &[u8]) -> Option<(Answer, Edges, Vec<u32>)> {
+    fn piecewise(&self, file: &[u8]) -> Option<(Passed<'static>, InPieces)> {
         let (best, file) = (self.trees.shown_as_it_is(&self.answer)?, start::split(file).1);
         let pieces = pieces::File::open(file).ok()?;
         let facts = &pieces.manifest.facts;
         let read = if facts.limit.is_some() { plans::of_edges } else { plans::of_vertices };
-        let edges = Edges(read(&pieces, &best.bytes)?, Scale { places: facts.decimals });
-        let laying = proof::check_piecewise(file, &edges).ok()??;
-        (laying.units == edges.1.parse(self.answer.cost.as_ref()?.as_str())?.into()).then_some(())?;
+        let edges = InPieces(read(&pieces, &best.bytes)?, Scale { places: facts.decimals });
         let (instance, notes) = (Some(pieces.short_hash()), maps::notes(file));
-        Some((
-            Answer { instance, notes, edges: Some(Vec::new()), ..self.answer.clone() },
-            edges,
-            laying.edges,
-        ))
+        Some((Passed::piecewise(file, &Answer { instance, notes, ..self.answer.clone() }, &edges)?, edges))
     }
 }
 
-struct Edges(plans::Listed, Scale);
-
-impl proof::Edges for Edges {
-    fn count(&self) -> usize {
-        self.0.len()
-    }
-
-    fn ends(&self, edge: usize) -> [u32; 2] {
-        self.0[edge].1.ends.map(|end| end + 1)
-    }
-
-    fn units(&self, edge: usize, _: u32) -> Option<u64> {
-        Some(self.0[edge].1.cost)
-    }
-
-    fn shown(&self, edge: usize) -> String {
-        self.1.format(self.0[edge].1.cost)
-    }
+/// `loaded` is the job's reading of `file`.
+pub(crate) fn pass(file: &[u8], loaded: &Loaded, answer: Answer) -> Result<Passed<'static>, Error> {
+    let Some(instance) = loaded.file() else { return Ok(Passed::without_a_tree(answer)) };
+    Passed::of_job(file, instance, answer).map_err(|why| ErrorKind::Refused.because(why))
 }

@@ -2,7 +2,7 @@
 
 use crate::listing::Number;
 use crate::piecewise::{Edges, check_piecewise};
-use crate::prices::{Pair, Prices, amount, shown};
+use crate::prices::{Named, Pair, Prices, amount, shown};
 use crate::rejection::ensure;
 use crate::{Certificate, Checked, Cost, Instance, MAX_COST, Proved, text};
 use bigdecimal::BigDecimal;
@@ -21,7 +21,7 @@ pub struct Rounded<'a> {
     pub decimals: u32,
     pub cost: Option<&'a str>,
     /// A tree that is optimal after rounding, where the answer's own is not.
-    pub tree: Option<&'a [Pair]>,
+    pub tree: Option<Vec<Named<'a>>>,
 }
 
 impl Edges for Answer<'_> {
@@ -88,12 +88,15 @@ impl Answer<'_> {
         let claimed = certificate.tree().unwrap_or_default().to_vec();
         let proved = certificate.check(&instance, threads).map_err(|why| why.at("the certificate"))?;
         let claimed = Vec::from_iter(
-            instance.plan_of(&claimed).iter().map(|ends| ends.map(|end| instance.number(end))),
+            instance.plan_of(&claimed).iter().map(|ends| (ends.map(|end| instance.number(end)), None)),
         );
 
-        let rivals = [self.rounded.as_ref().and_then(|rounded| rounded.tree), Some(&claimed[..])];
-        let pairs =
-            self.edges.iter().map(|edge| edge.0).chain(rivals.into_iter().flatten().flatten().copied());
+        let rivals = [self.rounded.as_ref().and_then(|rounded| rounded.tree.as_deref()), Some(&claimed[..])];
+        let pairs = self
+            .edges
+            .iter()
+            .map(|edge| edge.0)
+            .chain(rivals.into_iter().flatten().flatten().map(|edge| edge.0));
         let prices = Prices::read(file, pairs)?;
         self.check_by(&prices)?;
         let (cost, optimum) = (amount(self.cost)?, amount(self.optimum())?);

@@ -23,8 +23,11 @@ const LISTED: u8 = 8;
 const SERVED: u8 = 16;
 const HANGS: u8 = 32;
 const HOLDS_A_ROOT: u8 = 64;
-/// Of a role: the site is protected, or of a candidate exchange.
-const OTHER_RULES: u64 = 8 | 32;
+/// A gate that the plan does not touch.
+const CLOSED: u8 = 128;
+/// Of a role.
+const PROTECTED: u64 = 8;
+const OF_A_CANDIDATE: u64 = 32;
 const UNSEEN: u64 = u64::MAX;
 
 /// A plan's edges, in the file's own numbers.
@@ -53,10 +56,11 @@ struct Sites {
     marks: Vec<u8>,
     prizes: Vec<(Vertex, Cost)>,
     limits: BTreeMap<Vertex, u32>,
+    /// The gates and the yards, each with its gate.
+    grounds: Vec<[Vertex; 2]>,
 }
 
-/// `None` where only the whole file can tell: it is a text, has no root or another rule than a longest route, or the edges
-/// close a cycle.
+/// `None` where only the whole file can tell: it is a text, has no root or has protected sites, or the edges close a cycle.
 pub fn check_piecewise(file: &[u8], plan: &impl Edges) -> Checked<Option<Laying>> {
     let is_dense = |file: &Opened| file.vertex_count <= 2 * file.edge_count + SPARE_VERTICES;
     let Some(file) = pieces::open(file)?.filter(is_dense) else { return Ok(None) };
@@ -71,8 +75,19 @@ pub fn check_piecewise(file: &[u8], plan: &impl Edges) -> Checked<Option<Laying>
     let Some(Forest { order, hangs_by }) = Forest::of(plan, &mut sites.marks, file.limit.is_none())? else {
         return Ok(None);
     };
+    for &[vertex, gate] in &sites.grounds {
+        let is_open = sites.marks.get(gate as usize).is_some_and(|own| own & SERVED > 0);
+        let own = &mut sites.marks[vertex as usize];
+        ensure!(
+            is_open || *own & SERVED == 0,
+            "cable passes vertex {}, though its exchange is closed",
+            vertex + 1
+        );
+        *own |= if vertex == gate && !is_open { CLOSED } else { 0 };
+    }
     let marks = &sites.marks;
-    let (found, laid) = find(&file, plan, marks, &hangs_by).map_err(|why| why.at("the file"))?;
+    let (found, laid, trespass) = find(&file, plan, marks, &hangs_by).map_err(|why| why.at("the file"))?;
+    ensure!(trespass == UNSEEN, "cable passes vertex {}, though its exchange is closed", trespass + 1);
     let unseen = order.par_iter().filter(|&&vertex| found[vertex as usize] == UNSEEN);
     if let Some(edge) = unseen.map(|&vertex| hangs_by[vertex as usize]).min() {
         return Err(missing(plan, edge as usize));
@@ -122,7 +137,7 @@ impl Sites {
             for (vertex, role, prize, limit) in sites? {
                 let marks = own.marks.get_mut(vertex as usize);
                 let marks = marks.ok_or_else(|| rejection!("a vertex is out of range"))?;
-                if role & OTHER_RULES > 0 || *marks > 0 {
+                if role & PROTECTED > 0 || *marks > 0 {
                     return Ok(None);
                 }
                 *marks = role as u8 & (DEMAND | GROUP) | LISTED;
@@ -131,7 +146,10 @@ impl Sites {
                     (*marks, has_root) = (*marks | HOLDS_A_ROOT, true);
                 }
                 own.prizes.extend(prize.map(|prize| (vertex, prize)));
-                own.limits.extend(limit.map(|limit| (vertex, limit)));
+                match role & OF_A_CANDIDATE {
+                    0 => own.limits.extend(limit.map(|limit| (vertex, limit))),
+                    _ => own.grounds.extend(limit.map(|gate| [vertex, gate])),
+                }
             }
         }
         Ok(has_root.then_some(own))
@@ -176,15 +194,22 @@ impl Forest {
     }
 }
 
-/// For each vertex that hangs, the length and the number of the file's edge that it hangs by. Also what those cost together.
-fn find(file: &Opened, plan: &impl Edges, marks: &[u8], hangs_by: &[u32]) -> Checked<(Vec<u64>, u128)> {
+/// For each vertex that hangs, the length and the number of the file's edge that it hangs by. Also what those cost together,
+/// and any plot of a closed gate that the plan touches.
+fn find(file: &Opened, plan: &impl Edges, marks: &[u8], hangs_by: &[u32]) -> Checked<(Vec<u64>, u128, u64)> {
     let found = Vec::from_par_iter(marks.par_iter().map(|_| AtomicU64::new(UNSEEN)));
+    let trespass = AtomicU64::new(UNSEEN);
     let offer = |Part { edges, .. }| {
         let mut laid = 0;
         for &(number, own, cost, length) in &edges {
             let [a, b] = own.map(|end| end as usize);
             ensure!(a.max(b) < marks.len(), "a vertex is out of range");
             ensure!(a == b || marks[a] & marks[b] & GROUP == 0, "an edge joins two groups");
+            for (gate, plot) in [(a, b), (b, a)] {
+                if marks[gate] & CLOSED > 0 && marks[plot] & SERVED > 0 {
+                    trespass.fetch_min(plot as u64, Relaxed);
+                }
+            }
             let hangs = |&end: &usize| {
                 marks[end] & HANGS > 0
                     && [[a, b], [b, a]].contains(&ends(plan, hangs_by[end]))
@@ -206,5 +231,5 @@ fn find(file: &Opened, plan: &impl Edges, marks: &[u8], hangs_by: &[u32]) -> Che
         ensure!(numbers.into_iter().all(is_new), "an edge is out of range, or listed twice");
         laid += own;
     }
-    Ok((found.into_iter().map(AtomicU64::into_inner).collect(), laid))
+    Ok((found.into_iter().map(AtomicU64::into_inner).collect(), laid, trespass.into_inner()))
 }

@@ -15,6 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The ends of an edge, in the file's own numbers.
 pub(crate) type Pair = [u32; 2];
 
+/// An edge by its ends, and by its cost where those are not enough.
+pub(crate) type Named<'a> = (Pair, Option<&'a str>);
+
 /// Each edge with its cost as the file has it.
 pub(crate) type Plan<'a> = Vec<(Pair, &'a BigDecimal)>;
 
@@ -145,19 +148,22 @@ impl Prices {
         }
     }
 
-    /// Between each pair, the dearest of the edges that are cheapest after rounding. A search may have taken any of those.
-    pub fn dearest(&self, pairs: &[Pair], decimals: u32) -> Checked<Plan<'_>> {
-        let mut plan = BTreeMap::new();
-        for &pair @ [from, to] in pairs {
-            let rank = |&cost: &_| (rounded_down(cost, Some(decimals)), std::cmp::Reverse(cost));
-            let cost = self.between(pair).map(|own| &own.cost).min_by_key(rank);
-            let cost = cost.ok_or_else(|| rejection!("the file has no edge between {from} and {to}"));
-            ensure!(
-                plan.insert(in_order(pair), cost?).is_none(),
-                "the edge between {from} and {to} closes a cycle"
-            );
-        }
-        Ok(plan.into_iter().collect())
+    /// Where no cost is named, the dearest of the edges that are cheapest after rounding. A search may have taken any of those.
+    /// A plan with rings that has a pair again has the next of them.
+    pub fn dearest(&self, edges: &[Named], decimals: u32) -> Checked<Plan<'_>> {
+        let mut counts = BTreeMap::new();
+        let find = |&(pair @ [from, to], cost): &Named| {
+            let count = counts.entry(in_order(pair)).and_modify(|own| *own += 1).or_insert(0);
+            ensure!(*count == 0 || self.rings.is_some(), "the edge between {from} and {to} closes a cycle");
+            let (named, costs) = (cost.map(amount).transpose()?, self.between(pair).map(|own| &own.cost));
+            let mut costs =
+                Vec::from_iter(costs.filter(|&own| named.as_ref().is_none_or(|cost| own == cost)));
+            costs.sort_by_key(|&cost| (rounded_down(cost, Some(decimals)), std::cmp::Reverse(cost)));
+            let cost =
+                costs.get(*count).ok_or_else(|| rejection!("the file has no edge between {from} and {to}"));
+            Ok((in_order(pair), *cost?))
+        };
+        edges.iter().map(find).collect()
     }
 
     /// The prizes that the edges forgo, if they are a plan.

@@ -2,6 +2,8 @@
 
 use crate::network::{FAR, LinkId, NONE, Network, Vertex};
 use search::{Cost, Solution};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use steiner::graph::{EdgeId, TOO_DEAR, capped_sum};
@@ -29,6 +31,28 @@ impl Forest {
             (std::mem::replace(byte, *byte | bit) & bit == 0).then_some(())?;
         }
         Self::of_bitmap(network, &bytes)
+    }
+
+    /// The shortest routes along these sorted edges, if they keep the rule.
+    pub fn within(network: &Network, edges: &[EdgeId], or_parallel: bool) -> Option<Self> {
+        let mut forest = Self::empty(network);
+        let mut open = BinaryHeap::from_iter((0..network.roots).map(|root| Reverse((0, root, NONE))));
+        while let Some(Reverse((route, vertex, entry))) = open.pop() {
+            if entry != NONE {
+                if forest.has(network, vertex) || route > network.point(vertex).limit {
+                    continue;
+                }
+                forest.chosen[vertex as usize] = entry;
+            }
+            let is_given = |id: &LinkId| edges.binary_search(&network.edge(*id)).is_ok();
+            for given in network.ways_out(vertex).iter().copied().filter(is_given) {
+                let head = network.link(given).head;
+                let ways = if or_parallel { network.ways_in(head) } else { given..given + 1 };
+                let ways = ways.filter(|&id| network.link(id).tail == vertex);
+                open.extend(ways.map(|id| Reverse((route + i64::from(network.link(id).length), head, id))));
+            }
+        }
+        Some(forest.pruned(network)).filter(|forest| forest.keeps_rule(network))
     }
 
     /// `None` if the bytes, which may be anything, are not a solution.

@@ -76,12 +76,18 @@ impl Instance {
 }
 
 /// Edges that keep the rule stay as they are. Otherwise they come first, and then those that the plain solver added.
+/// They may also hold a plan, among others or with a shorter one of some parallel edges.
 fn mend(network: &Network, start: &Start) -> Forest {
     Forest::of_edges(network, &start.given).unwrap_or_else(|| {
         let [given, joined] = [&start.given, &start.edges].map(|edges| guide_of_edges(network, edges));
         let guide =
             Vec::from_iter(given.iter().zip(joined).map(|(given, joined)| 0.4 * given + 0.6 * joined));
-        repaired(network, &guide, &Stop::default())
+        let held = [false, true]
+            .into_iter()
+            .filter_map(|or_parallel| Forest::within(network, &start.given, or_parallel));
+        held.fold(repaired(network, &guide, &Stop::default()), |best, other| {
+            std::cmp::min_by_key(best, other, |own| own.cost(network))
+        })
     })
 }
 

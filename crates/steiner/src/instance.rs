@@ -156,9 +156,44 @@ impl Instance {
             instance.check_shape(&ends).ok()?;
             Some(instance.total(&instance.in_numbers(edges, |edge| instance.stated_cost(edge))))
         };
-        let Self { graph, model, numbering, costs, .. } = &instance;
-        let mend = |given: Vec<_>| Start::mend(graph, model, numbering, costs, &given, &price);
+        let mend = |given: Vec<_>| {
+            Start::mend(&instance.graph, &instance.model, instance.given_edges(&given), &price)
+        };
         Ok(Self { start: given.and_then(mend), ..instance })
+    }
+
+    /// For its map: the same with these edges between other vertices, which are in the file's own numbers.
+    #[must_use]
+    pub fn with_ends(&self, moved: &[(EdgeId, [u32; 2])]) -> Self {
+        let mut edges = self.graph.edges().to_vec();
+        for &(edge, ends) in moved {
+            if let (Some(edge), [Some(from), Some(to)]) =
+                (edges.get_mut(edge as usize), ends.map(|end| self.vertex_of(end)))
+            {
+                edge.ends = [from, to];
+            }
+        }
+        let graph = Arc::new(self.graph.restricted(edges, self.graph.terminals().to_vec()));
+        Self {
+            model: format::Model::lazy(&graph, &self.sites),
+            graph,
+            name: self.name.clone(),
+            hash: self.hash.clone(),
+            sites: self.sites.clone(),
+            routes: self.routes.clone(),
+            protected: self.protected.clone(),
+            exchanges: self.exchanges.clone(),
+            numbering: self.numbering.clone(),
+            costs: self.costs.clone(),
+            tolls: Tolls::default(),
+            notes: self.notes.clone(),
+            cut: None,
+            coordinates: self.coordinates.clone(),
+            start: None,
+            file: None,
+            shelf: OnceLock::new(),
+            ..*self
+        }
     }
 
     /// Has presolve make a draft after this much work, so that a test needs no large graph to see one.

@@ -1,11 +1,13 @@
-//! A tree that the user starts from. It may have been made for another version of the file, so only its ends count.
+//! A tree that the user starts from. It may have been made for another version of the file, so its edges are sought by their ends.
 
-use crate::bitmap;
-use crate::format::{Amount, Costs, Model, Numbering};
+use crate::format::start::Given;
+use crate::format::{Amount, Model};
 use crate::graph::{EdgeId, Graph, Neighbour, Vertex};
 use crate::heuristic::{Tree, shortest_paths};
+use crate::{Instance, bitmap};
 use rustc_hash::FxHashMap;
 use search::Solution;
+use std::cmp::Reverse;
 
 /// What became of the given edges.
 pub struct Start {
@@ -29,26 +31,10 @@ impl Start {
     pub(crate) fn mend(
         file: &Graph,
         model: &Model,
-        numbering: &Numbering,
-        costs: &Costs,
-        given: &[[u64; 2]],
+        (kept, missing): (Vec<EdgeId>, usize),
         price: &dyn Fn(&[EdgeId]) -> Option<Amount>,
     ) -> Option<Self> {
         let (graph, own) = (&*model.graph, file.edges().len() as EdgeId);
-        let stated = |edge: EdgeId| costs.stated(file, edge);
-        let vertex = |number: u64| numbering.vertex_of(number.try_into().ok()?);
-        let pair = |&[from, to]: &[u64; 2]| Some(in_order([vertex(from)?, vertex(to)?]));
-        let mut cheapest: FxHashMap<_, Option<EdgeId>> =
-            given.iter().filter_map(pair).map(|ends| (ends, None)).collect();
-        for (edge, ends) in (0..).zip(file.edges().iter().map(|edge| in_order(edge.ends))) {
-            if let Some(known) =
-                cheapest.get_mut(&ends).filter(|known| known.is_none_or(|known| stated(edge) < stated(known)))
-            {
-                *known = Some(edge);
-            }
-        }
-        let mut kept: Vec<EdgeId> = cheapest.values().flatten().copied().collect();
-        kept.sort_unstable();
         let mut is_kept = vec![false; graph.edges().len()];
         kept.iter().for_each(|&edge| is_kept[edge as usize] = true);
         let is_kept = |&edge: &EdgeId| is_kept[edge as usize];
@@ -90,14 +76,50 @@ impl Start {
         Some(Self {
             solution: best.and_then(|tree| bitmap::solution(graph, &tree)),
             cost,
-            missing: given
-                .iter()
-                .filter(|ends| pair(ends).and_then(|ends| cheapest[&ends]).is_none())
-                .count(),
+            missing,
             added: edges.iter().filter(|edge| !is_kept(edge)).count(),
             edges,
             given: kept,
         })
+    }
+}
+
+impl Instance {
+    /// The file's edges that are given, in its order, and how many it has not. No plan has a loop.
+    ///
+    /// Of parallel edges it is the cheapest, or with a longest route one of the given cost. Rings may have several.
+    pub(crate) fn given_edges(&self, given: &[Given]) -> (Vec<EdgeId>, usize) {
+        let vertex = |number: u64| self.vertex_of(number.try_into().ok()?);
+        let pair = |Given([from, to], ..): &Given| Some(in_order([vertex(*from)?, vertex(*to)?]));
+        let mut cheapest: FxHashMap<_, Option<EdgeId>> =
+            given.iter().filter_map(pair).map(|ends| (ends, None)).collect();
+        let mut parallel = FxHashMap::<_, Vec<EdgeId>>::default();
+        let has_a_choice = self.routes().is_some() || !self.protected().is_empty();
+        let rank =
+            |edge: EdgeId| (self.stated_cost(edge), self.routes().map(|own| own.lengths[edge as usize]));
+        for (edge, ends) in (0..).zip(self.graph().edges().iter().map(|edge| in_order(edge.ends))) {
+            let Some(known) = cheapest.get_mut(&ends) else { continue };
+            if let Some(first) = known.filter(|_| has_a_choice) {
+                parallel.entry(ends).or_insert_with(|| vec![first]).push(edge);
+            }
+            *known = known.filter(|&known| rank(known) <= rank(edge)).or(Some(edge));
+        }
+        parallel.values_mut().for_each(|edges| edges.sort_by_cached_key(|&edge| Reverse((rank(edge), edge))));
+        let (mut kept, mut missing) = (Vec::new(), 0);
+        for own in given.iter().filter(|Given([from, to], ..)| from != to) {
+            let Some((ends, edge)) = pair(own).and_then(|ends| Some((ends, cheapest[&ends]?))) else {
+                missing += 1;
+                continue;
+            };
+            let other = parallel.get_mut(&ends).and_then(|edges| match self.routes() {
+                Some(_) => own.cost().and_then(|cost| edges.iter().copied().rfind(|&it| rank(it).0 == cost)),
+                None => edges.pop(),
+            });
+            kept.push(other.unwrap_or(edge));
+        }
+        kept.sort_unstable();
+        kept.dedup();
+        (kept, missing)
     }
 }
 

@@ -2,7 +2,7 @@ use crate::exit::Exit;
 use crate::input::{self, Input, Threads};
 use crate::show;
 use anyhow::{Context, Result, bail, ensure};
-use api::{Decimal, Edge, Rounded, Start, Status};
+use api::{Decimal, Edge, Rounded, RoundedEdge, Start, Status};
 use peer::loader::Loaded;
 use std::fs::File;
 use std::io::BufReader;
@@ -190,7 +190,11 @@ fn judge(file: &[u8], claim: &Claim, proof: Option<Proof>) -> Result<(Outcome, S
         rounded: claim.rounded.as_ref().map(|rounded| proof::Rounded {
             decimals: rounded.decimals,
             cost: rounded.cost.as_ref().map(Decimal::as_str),
-            tree: rounded.tree.as_deref(),
+            tree: rounded.tree.as_ref().map(|tree| {
+                tree.iter()
+                    .map(|RoundedEdge(from, to, cost)| ([*from, *to], cost.as_ref().map(Decimal::as_str)))
+                    .collect()
+            }),
         }),
     };
     let count = edges.len();

@@ -149,6 +149,9 @@ fn by_numbers(files: [&Opened; 2], as_json: bool) -> Result<()> {
         };
         edges.into_iter().map(edge).collect::<Result<BTreeSet<_>>>()
     };
+    for file in files {
+        file.answers().iter().try_for_each(|answer| file.ensure_unrefuted(answer))?;
+    }
     let figures = files.map(|file| file.figures().unwrap_or_default());
     let difference: Option<Difference> = match figures.each_ref().map(Vec::as_slice) {
         [[a], [b]] => Some(b.difference_from(a)),

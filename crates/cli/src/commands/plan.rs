@@ -1,11 +1,12 @@
 use crate::exit::Exit;
 use crate::input::{Input, any_rounding};
-use crate::layers::{Opened, fits};
-use crate::map::Drawn;
+use crate::layers::Opened;
+use crate::map::{Drawn, Map};
 use crate::output;
 use crate::plan_files::PlanFiles;
 use anyhow::{Context, Result};
 use api::{Answer, Status};
+use maps::plan::Passed;
 use peer::loader::Loaded;
 use std::path::PathBuf;
 use steiner::format::start;
@@ -37,7 +38,9 @@ pub fn run(args: Args) -> Result<Exit> {
         let (country, mut all) = rayon::join(|| args.plan_files.country(file), || given.answers());
         let country = country.with_context(|| args.file.display().to_string())?;
         let own = all.iter().rposition(|answer| answer.instance.as_deref() == Some(country.hash()));
-        if let Some((own, laying)) = own.and_then(|own| Some((own, country.lay(all[own].edges.as_ref()?)?))) {
+        let own = own.filter(|&own| all[own].edges.is_some());
+        let pass = |own: usize| Passed::new(country.file(), &all[own]).with_context(|| fault(&args, &given));
+        if let Some((own, laying)) = own.zip(own.map(pass).transpose()?.and_then(|own| country.lay(&own))) {
             // A country's take gigabytes.
             let mut answer = all.swap_remove(own);
             answer
@@ -62,10 +65,12 @@ pub fn run(args: Args) -> Result<Exit> {
         || given.own_among(answers, &input),
         || args.plan_files.map(&input.bytes, &input.loaded, args.json),
     );
-    let answer = answer.or_else(|| of_release_0_2(&given, &input));
-    let (answer, atlas) = (answer.with_context(|| fault(&args, &given))?, atlas?);
+    let answer = answer.and_then(|own| own.map_or_else(|| unnamed(&given, &input), |own| Ok(Some(own))));
+    let answer = answer.with_context(|| fault(&args, &given))?.with_context(|| fault(&args, &given))?;
+    let (atlas, files) = (atlas?, &args.plan_files);
     maps::drop_aside(input);
-    args.plan_files.deliver(atlas.as_ref(), &answer, args.json)?;
+    let draw = atlas.as_ref().map(|map| || map.draw_passed(&answer, files.needs_rows()));
+    files.deliver_with(atlas.as_ref().is_some_and(Map::is_of_roads), draw, &answer, args.json)?;
     maps::drop_aside((atlas, answer));
     Ok(Exit::Done)
 }
@@ -74,24 +79,23 @@ fn fault(args: &Args, given: &Opened) -> String {
     format!("{} holds no answer to this version of {}", given.path.display(), args.file.display())
 }
 
-/// Those name no instance. A tree of this file that costs what it says is taken, but its proof may be of another version.
-fn of_release_0_2(given: &Opened, input: &Input) -> Option<Answer> {
-    let mut answers = if given.is_answer() { given.answers() } else { vec![traced(given, input)?] };
-    answers.retain(|answer| answer.instance.is_none() && answer.edges.is_some() && fits(answer, input));
-    let Answer { name, cost, edges, notes, .. } = answers.pop()?;
+/// Another solver's answer names no instance, nor does one of release 0.2. Its tree is taken, but its proof may be of another version.
+fn unnamed(given: &Opened, input: &Input) -> Result<Option<Passed<'static>>> {
+    let answers = if given.is_answer() { given.answers() } else { Vec::from_iter(traced(given, input)) };
+    let pass = |Answer { name, cost, edges, notes, .. }| {
+        let (instance, status) = (input.loaded.hash(), Status::TimeLimit);
+        Passed::owning(
+            &input.bytes,
+            Answer { name, cost, edges, notes, instance, status, ..Answer::default() },
+        )
+    };
+    let answers = answers.into_iter().rev().filter(|own| own.instance.is_none() && own.edges.is_some());
+    let Some(answer) = answers.map(pass).reduce(Result::or).transpose()? else { return Ok(None) };
     eprintln!(
         "warning: {} does not name its instance, so its tree is shown as unproved",
         given.path.display()
     );
-    Some(Answer {
-        name,
-        cost,
-        edges,
-        notes,
-        instance: input.loaded.hash(),
-        status: Status::TimeLimit,
-        ..Answer::default()
-    })
+    Ok(Some(answer))
 }
 
 /// The file's edges that lie along a plan's cables, at the cost that the plan states.

@@ -2,7 +2,7 @@ use crate::certificate::{Draft, ProofLimit};
 use crate::exit::Exit;
 use crate::input::{Input, Threads};
 use crate::layers::Opened;
-use crate::map::Map;
+use crate::map::{Map, Tree};
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::saves::{Saves, Saving, Spent};
@@ -154,7 +154,7 @@ pub(super) fn prove(
     }
     let was_cut_short = solved.as_ref().is_ok_and(|ending| ending.was_cut_short);
     if let Some(Map::InPieces(_, own)) = &mut atlas {
-        *own = numbered;
+        *own = numbered.map_or(Tree::Listed, Tree::Numbered);
         let is_late =
             job.stop.was_due() && !answer.status.is_proved() && job.input.bytes.len() > LARGE_FILE_BYTES;
         if is_late && !lists_edges && !args.plan_files.are_wanted() && !args.plan_files.has_detail() {

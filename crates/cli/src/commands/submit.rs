@@ -1,6 +1,7 @@
 use crate::batch::{self, Submission};
 use crate::exit::Exit;
 use crate::fetch::Fetch;
+use crate::input::Input;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::remote::{Remote, Session};
@@ -81,6 +82,12 @@ pub fn run(args: Args) -> Result<Exit> {
     files.iter().filter_map(|file| file.as_ref().err()).for_each(|fault| eprintln!("error: {fault}"));
     let Ok(submissions) = files.into_iter().collect::<Result<Vec<_>, _>>() else { return Ok(Exit::BadInput) };
     if let Some(file) = own_file {
+        match (&file, &args.files[0]) {
+            (Some(file), _) => args.plan_files.try_out(file)?,
+            (None, path) if path.is_file() => args.plan_files.try_out(&Input::text(path)?)?,
+            // A pipe has been read.
+            _ => {}
+        }
         return submissions.into_iter().next().map_or(Ok(Exit::Done), |job| draw(&args, job, file));
     }
     args.remote.session(async |session| {

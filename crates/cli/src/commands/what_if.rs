@@ -8,9 +8,9 @@ use crate::solving::read_with_start;
 use crate::{logging, output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::{Answer, Status};
-use maps::plan::{Comparison, Country, Drawing};
-use maps::variant::{Change, Variant, start_of};
-use maps::{Atlas, Budget};
+use maps::Budget;
+use maps::plan::{Comparison, Country, Drawing, Passed};
+use maps::variant::{Change, Variant};
 use std::path::{Path, PathBuf};
 
 /// Write an instance with one thing changed, and find what that costs
@@ -100,12 +100,10 @@ pub fn run(args: Args) -> Result<Exit> {
         return finish(variant, original.json);
     }
     let input = Input::parse_map(file, text)?;
-    let own_plan = || {
-        let answer = start.as_ref()?.own_answer(&input)?;
-        Some((draw(&input, &answer), answer))
-    };
-    let (variant, own) = rayon::join(|| args.change.apply(&input, output, Vec::new()), own_plan);
-    let (mut variant, (plan, own)) = (variant?, own.unzip());
+    // One that is wrong is only a start.
+    let own = || start.as_ref()?.own_answer(&input).ok()?;
+    let (variant, own) = rayon::join(|| args.change.apply(&input, output, Vec::new()), own);
+    let mut variant = variant?;
     announce(&variant, output);
 
     logging::show_remarks();
@@ -119,18 +117,21 @@ pub fn run(args: Args) -> Result<Exit> {
     let (old, old_saves) =
         own.map_or_else(|| old_answer(original, &input, start, needs_plan), |own| Ok((own, None)))?;
     variant.require_plan(&old)?;
-    let plan = plan.or_else(|| (solves || old.edges.is_some()).then(|| draw(&input, &old))).transpose()?;
-    if let Some((atlas, _)) = plan.as_ref().filter(|_| variant.rests_on_the_plan) {
+    let atlas = (solves || old.edges.is_some()).then(|| input.loaded.atlas(&input.bytes)).transpose()?;
+    if let Some(atlas) = atlas.as_ref().filter(|_| variant.rests_on_the_plan) {
         drop(variant);
         variant = args.change.apply(&input, output, atlas.laid_edges(&old))?;
     }
-    let (status, mut plan) = (old.status, plan.map(|(_, plan)| plan));
-    let front = plan.as_ref().zip(old.edges.as_ref()).map(|(plan, edges)| variant.start(plan, edges));
-    let front = front.transpose()?.unwrap_or_default();
+    let (front, plan) = rayon::join(
+        || atlas.as_ref().map(|atlas| variant.start(atlas, &old)).transpose(),
+        || atlas.as_ref().filter(|_| solves).map(|atlas| atlas.plan(&old).into_drawing()),
+    );
+    let (status, front) = (old.status, front?.unwrap_or_default());
+    maps::drop_aside(atlas);
     write(output, &front, &variant)?;
     drop(front);
-    let Some(plan) = plan.take_if(|_| solves) else {
-        maps::drop_aside((input, old, plan));
+    let Some(plan) = plan else {
+        maps::drop_aside((input, old));
         old_saves.into_iter().for_each(Spent::discard);
         return finish(variant, original.json);
     };
@@ -162,13 +163,14 @@ impl Args {
             (self.change.change(Vec::new()), self.output.file_stem().unwrap_or_default().to_string_lossy());
         let own_start = |given: &Opened| {
             let answer = given.answers().into_iter().rfind(|own| own.instance.as_ref() == Some(&hash))?;
-            Some(start_of(&answer.edges?))
+            Passed::owning(text, answer).ok().filter(|own| own.edges.is_some()).map(Some)
         };
-        let (front, variant) = rayon::join(
-            || start.map_or(Some(Vec::new()), own_start),
+        let (answer, variant) = rayon::join(
+            || start.map_or(Some(None), own_start),
             || change.reprice(text, [&Input::name_of(&self.original.file), &name]),
         );
-        front.zip(variant)
+        let (answer, variant) = answer.zip(variant)?;
+        Some((answer.map(|own| variant.start_of_repricing(text, &own)).unwrap_or_default(), variant))
     }
 }
 
@@ -198,7 +200,7 @@ fn old_answer(
     input: &Input,
     mut start: Option<Opened>,
     solves: bool,
-) -> Result<(Answer, Option<Spent>)> {
+) -> Result<(Passed<'static>, Option<Spent>)> {
     let file = &original.file;
     if let Some(given) = &start {
         let path = given.path.display();
@@ -209,15 +211,17 @@ fn old_answer(
     let text = (!file.is_file()).then(|| [&input.start[..], &input.bytes].concat());
     if !solves {
         let mend = |start| read_with_start(file, text, input::any_rounding(), Some(start));
-        let edges = start.as_ref().map(mend).transpose()?.and_then(|input| input.loaded.edges_of_start());
-        return Ok((Answer { edges, ..Answer::default() }, None));
+        let started = start.as_ref().map(mend).transpose()?.map(|input| input.loaded);
+        let tree = started.and_then(|own| own.edges_of_start().zip(own.start().map(|start| start.cost)));
+        let (edges, cost) = tree.unzip();
+        return Ok((Passed::owning(&input.bytes, Answer { edges, cost, ..Answer::default() })?, None));
     }
     let mut solved = None;
     let (_, saves) = solve::prove(original, file, text, start, None, true, |_, answer, _| {
         eprintln!("{}: {}", answer.name, show::summary(answer));
         ensure!(answer.status != Status::Cancelled, "stopped before the variant was written");
         ensure!(answer.instance == input.loaded.hash(), "{} has changed meanwhile", file.display());
-        solved = Some(answer.clone());
+        solved = Some(Passed::owning(&input.bytes, answer.clone())?);
         Ok(())
     })?;
     Ok((solved.context("stopped before the variant was written")?, saves))
@@ -252,12 +256,6 @@ impl ChangeFlags {
     }
 }
 
-fn draw(input: &Input, answer: &Answer) -> Result<(Atlas, Drawing)> {
-    let atlas = input.loaded.atlas(&input.bytes)?;
-    let drawing = atlas.plan(answer).into_drawing();
-    Ok((atlas, drawing))
-}
-
 /// As JSON, the comparison is a second line after the answer.
 fn show_difference(
     old: &Drawing,
@@ -266,7 +264,8 @@ fn show_difference(
     map: Option<&Path>,
     as_json: bool,
 ) -> Result<()> {
-    let (atlas, new) = draw(input, answer)?;
+    let atlas = input.loaded.atlas(&input.bytes)?;
+    let new = atlas.plan(&Passed::new(&input.bytes, answer)?).into_drawing();
     let comparison = Comparison::new(old, &new, &Budget::unlimited())?;
     if let Some(path) = map {
         ensure!(atlas.is_geographic(), "--changes needs an instance that was imported, with its places");

@@ -8,6 +8,7 @@ mod certificates;
 mod copied_disks;
 mod crashes;
 mod exporting;
+mod gate;
 mod growth;
 mod harness;
 mod http;

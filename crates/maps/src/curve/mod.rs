@@ -5,6 +5,7 @@
 
 mod outcome;
 mod prices;
+mod quick;
 mod table;
 mod target;
 mod trim;
@@ -13,13 +14,12 @@ pub use outcome::Outcome;
 pub use table::Point;
 pub use target::Target;
 
-use crate::amounts::decimal;
 use crate::error::quote;
 use crate::hashing::HashMap;
 use crate::model::draft::Draft;
 use crate::model::form::Form;
 use crate::model::legend::Entry;
-use crate::plan::{Atlas, Joint, Skeleton};
+use crate::plan::{Atlas, Joint, Passed, Skeleton, start_of};
 use crate::variant::{Change, pricing, strip};
 use crate::{Budget, ImportError, earth};
 use api::{Answer, Status};
@@ -63,12 +63,13 @@ pub struct Curve<'a> {
     options: BTreeSet<u32>,
     /// By price.
     trials: Vec<Trial>,
+    quick: OnceLock<quick::Quick>,
 }
 
 /// A price, and what came of it.
 pub struct Trial {
     price: Price,
-    answer: Answer,
+    answer: Passed<'static>,
     tree: Option<Skeleton>,
     /// For each target, which joints its best part keeps.
     parts: Vec<OnceLock<Option<Vec<bool>>>>,
@@ -167,6 +168,7 @@ impl<'a> Curve<'a> {
             premises,
             options,
             trials: Vec::new(),
+            quick: OnceLock::new(),
         })
     }
 
@@ -193,7 +195,7 @@ impl<'a> Curve<'a> {
             .iter()
             .filter(|trial| trial.price > *price)
             .find_map(|trial| trial.answer.edges.as_ref());
-        let start = above.map(|edges| start::write(edges.iter().map(|&(from, to, _)| [from, to])));
+        let start = above.map(|edges| start_of(edges, &self.instance));
         Ok([start.unwrap_or_default(), self.priced(price, budget)?].concat())
     }
 
@@ -225,29 +227,18 @@ impl<'a> Curve<'a> {
     /// Of an answer to a [variant](Self::variant), with the file of that.
     pub fn trial(&self, file: &[u8], answer: Answer) -> Result<Trial, ImportError> {
         let (atlas, price) = self.atlas_of(file, parse(file)?, &answer.name)?;
+        let name = quote(&answer.name);
+        let answer = Passed::owning(file, answer).map_err(|why| ImportError(format!("{name}: {why}")))?;
         Ok(self.trial_of(&atlas, price, answer))
     }
 
-    fn trial_of(&self, atlas: &Atlas, price: Price, answer: Answer) -> Trial {
-        let tree = answer.edges.as_deref().map(|edges| atlas.skeleton(edges));
-        Trial { price, answer, tree, parts: vec![OnceLock::new(); self.targets.len()] }
-    }
-
-    /// Of shortest paths to all sites, which is what a start with no edges is mended into.
-    fn quick_trial(&self, budget: &Budget) -> Result<Trial, ImportError> {
-        let file = [start::write([].into_iter()), self.priced(&Price::All, budget)?].concat();
-        let mut settings = steiner::Settings::default().with_assurance(steiner::Assurance::Plain);
-        settings.rounding = Some(steiner::format::Rounding::Auto);
-        let instance =
-            Arc::new(Instance::parse(&file, settings).map_err(|error| ImportError(error.to_string()))?);
-        let (atlas, _) = self.atlas_of(&file, instance.clone(), self.name)?;
-        let edge = |(from, to, cost)| Some((from, to, decimal(&cost)?));
-        let ruled = instance.routes().map(|_| rules::Instance::new(instance.clone()));
-        let ruled = ruled.transpose().map_err(|error| ImportError(error.to_string()))?;
-        let start = ruled.as_ref().map_or(instance.start(), steiner::Ruled::start);
-        let edges =
-            start.map(|start| instance.stated_edges(&start.edges).into_iter().filter_map(edge).collect());
-        Ok(self.trial_of(&atlas, Price::All, Answer { edges, ..Answer::default() }))
+    fn trial_of(&self, atlas: &Atlas, price: Price, answer: Passed<'static>) -> Trial {
+        Trial {
+            price,
+            tree: atlas.skeleton(&answer),
+            answer,
+            parts: vec![OnceLock::new(); self.targets.len()],
+        }
     }
 
     pub fn add(&mut self, trials: impl IntoIterator<Item = Trial>) {

@@ -8,7 +8,7 @@ use super::target::Target;
 use super::trim::{self, Goal};
 use super::{Corner, Curve, Price, Trial, exact, frontier, is_infeasible, parse};
 use crate::amounts::{decimal, float};
-use crate::plan::{Detail, Market, Plan, Skeleton};
+use crate::plan::{Detail, Market, Passed, Plan, Skeleton};
 use crate::variant::is_of_pricing;
 use crate::{Budget, ImportError};
 use bigdecimal::{BigDecimal, RoundingMode, ToPrimitive};
@@ -143,8 +143,8 @@ impl Curve<'_> {
         let mut plan = self.choose(target, frontier(&self.trials)).map(draw).transpose()?;
         if plan.is_none() && !is_infeasible(&self.trials) {
             // The solves that would have met it may have been stopped, or be yet to come.
-            let quick = self.quick_trial(budget)?;
-            let trees = quick.tree.iter().map(|tree| (&quick, tree)).collect();
+            let quick = &self.quick(budget)?.trial;
+            let trees = quick.tree.iter().map(|tree| (quick, tree)).collect();
             plan = self.choose(target, trees).map(draw).transpose()?;
         }
         let (totals, aim) = (plan.as_ref().map(Plan::totals), target.words());
@@ -202,8 +202,10 @@ impl Curve<'_> {
 
     /// For the files of an outcome that has no plan. It has no cables, and says why.
     pub fn empty_plan(&self, Outcome { point, words, .. }: &Outcome) -> Plan {
-        let (mut plan, aim) =
-            (self.atlas.plan(&api::Answer::default()), point.target.as_deref().unwrap_or_default());
+        let (mut plan, aim) = (
+            self.atlas.plan(&Passed::without_a_tree(api::Answer::default())),
+            point.target.as_deref().unwrap_or_default(),
+        );
         plan.notes.retain(|note| !is_of_pricing(note));
         plan.entitle(&format!("{}: {aim}", self.name), &point.status, words.clone());
         plan

@@ -53,8 +53,8 @@ impl Curve<'_> {
 
     fn first_prices(&self, budget: &Budget) -> Result<BTreeSet<Price>, ImportError> {
         let mut prices = BTreeSet::from(ends());
-        let tree = self.quick_trial(budget)?.tree.unwrap_or_default();
-        let (twigs, mut sums) = (self.twigs(&tree), (0.0, 0.0));
+        let tree = &self.quick(budget)?.guide;
+        let (twigs, mut sums) = (self.twigs(tree), (0.0, 0.0));
         let steps = Vec::from_iter(trim::ranked(&twigs).into_iter().map(|(twig, price)| {
             sums = (sums.0 + twigs[twig].cost, sums.1 + twigs[twig].premises as f64);
             (price / self.units(), sums)

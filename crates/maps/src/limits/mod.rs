@@ -11,7 +11,6 @@ mod protection;
 mod routes;
 mod shortest;
 
-pub use exchanges::shortfall;
 pub use routes::lift as lift_limit;
 
 use crate::ImportError;
@@ -53,7 +52,7 @@ pub fn impose(
         draft.legend.push(Entry::Stated(stated.into()));
     }
     draft.legend.extend(notes.iter().cloned().map(Entry::Note));
-    Ok(notes)
+    draft.tie().map(|()| notes)
 }
 
 /// Lifts all but [a longest route](lift_limit), so that the draft can be changed. Returns what the draft has no place for.

@@ -77,7 +77,7 @@ impl Draft {
         budget.spend(
             (BYTES_PER_VERTEX * last as usize).min(BYTES_PER_VERTEX * file.len() + 2 * last as usize),
         )?;
-        Ok(Self {
+        let mut draft = Self {
             positions: (1..=last).map(|number| instance.coordinates(number)).collect(),
             edges: graph.edges().par_iter().zip(0..graph.edges().len() as u32).map(edge).collect(),
             scale: instance.scale(),
@@ -92,7 +92,9 @@ impl Draft {
             }),
             terms: Terms::of(instance),
             protected: instance.protected().iter().copied().map(own).collect(),
-        })
+        };
+        draft.untie();
+        Ok(draft)
     }
 
     pub fn add_vertex(&mut self, position: Option<Position>) -> usize {

@@ -59,6 +59,8 @@ pub enum Entry {
     Recipe(Box<Recipe>),
     /// An edge that every plan has, and the one that bears its cost.
     Forced(usize, usize),
+    /// An edge that was [moved](super::ties) for that, and its ends on the ground.
+    Tied(usize, [u32; 2]),
     /// A vertex that is a terminal only for that, and the revenue that it had.
     Held(u32, Option<Decimal>),
     /// The prizes are so much for each premise, and are no revenues. See [`crate::variant::pricing`].

@@ -31,4 +31,5 @@ mod straights;
 pub mod survey;
 pub mod terms;
 mod text;
+mod ties;
 pub mod tips;

@@ -17,7 +17,7 @@ const PREFIX: &str = "#edges ";
 pub fn comment(legend: &[Entry], ends: impl Iterator<Item = [u32; 2]>) -> Option<String> {
     let last = |entry: &Entry| match *entry {
         Entry::Stretch(Stretch((first, count), ..)) => first.saturating_add(count).checked_sub(1),
-        Entry::Bends(edge, _) => Some(edge),
+        Entry::Bends(edge, _) | Entry::Tied(edge, _) => Some(edge),
         Entry::Forced(edge, stub) => Some(edge.max(stub)),
         _ => None,
     };

@@ -28,7 +28,11 @@ pub(super) const ADDED: &str = "added by hand";
 /// A file that was not imported has its terminals as towns, named by number.
 #[derive(Clone)]
 pub struct Atlas {
+    /// Its edges have their ends on the ground.
     pub(super) instance: Arc<Instance>,
+    /// The one that answers are about. It differs only in the ends of the [tied](crate::model::ties) edges.
+    pub(super) solved: Arc<Instance>,
+    pub(super) ties: Vec<(u32, [u32; 2])>,
     /// The one that has the coordinates, which a curve's variant has not.
     pub(super) places: Arc<Instance>,
     /// Of a [district](super::district): the number that each of its vertices has in the file, less one.
@@ -75,6 +79,7 @@ pub(super) struct Town {
     pub was_served: bool,
     /// What a plan pays if it uses this exchange.
     pub opening: Option<Amount>,
+    pub capacity: Option<u32>,
     pub(super) premises: Option<u32>,
 }
 
@@ -119,6 +124,11 @@ impl Atlas {
         !self.sites.is_empty()
     }
 
+    /// Of those that every plan serves.
+    pub fn required_sites(&self) -> u64 {
+        self.instance.graph().terminals().len() as u64
+    }
+
     pub fn has_coordinates(&self) -> bool {
         self.is_of_roads() || self.towns.keys().any(|&vertex| self.places.coordinates(vertex).is_some())
     }
@@ -139,7 +149,7 @@ impl Atlas {
         let laid = |&(from, to, ref cost): &api::Edge| {
             let cost = Amount::parse(cost.as_str())?;
             let stated = cost.plus(self.instance.tolls().between(from, to));
-            let edge = self.instance.find_edge(from, to, &stated)? as usize + 1;
+            let edge = self.solved.find_edge(from, to, &stated)? as usize + 1;
             Some(Laid { edge, ends: self.ends(edge)?, cost, closes_a_ring: false, is_idle: false })
         };
         let (mut found, mut taken) =
@@ -160,6 +170,14 @@ impl Atlas {
 
     pub(super) fn has_rings(&self) -> bool {
         !self.instance.protected().is_empty()
+    }
+
+    pub(crate) fn has_ties(&self) -> bool {
+        !self.ties.is_empty()
+    }
+
+    pub(super) fn has_a_rule(&self) -> bool {
+        self.has_rings() || self.instance.routes().is_some() || self.instance.exchanges().is_some()
     }
 
     pub(super) fn is_protected(&self, vertex: u32) -> bool {

@@ -104,7 +104,7 @@ impl Comparison {
             let own = served[side].iter().zip(&has_twin[side]).filter(|(_, is_kept)| !**is_kept);
             own.filter_map(|(site, _)| twins::id(&site.fields)).collect()
         });
-        let overlap = Overlap::new([&a.cables, &b.cables], &own_sites, figures[0].is_kin_of(&figures[1]));
+        let overlap = Overlap::new([&a.cables, &b.cables], &own_sites, figures[0].is_kin_of(&figures[1]))?;
         for (side, (plan, change)) in [(a, "dropped"), (b, "added")].into_iter().enumerate() {
             let split = |&(number, cable): &(usize, &Row)| {
                 let whole = Item::measured(cable);

@@ -4,14 +4,14 @@
 use super::atlas::Atlas;
 use super::detail::Detail;
 use super::district::{self, District, damaged};
-use super::division::{Division, Edges};
+use super::division::Division;
 use super::layers::Plan;
+use super::passed::Passed;
 use super::pyramid::Builder;
 use super::rows::Extras;
 use super::sums::Sums;
-use super::{draw, tree};
+use super::{draw, equipment, tree};
 use crate::ImportError;
-use crate::amounts::decimal;
 use crate::model::legend::Entry;
 use crate::model::lineage::Lineage;
 use crate::read::gis::write::{Keyed, Spool};
@@ -60,6 +60,10 @@ impl Country {
     pub fn new(mut file: Vec<u8>, detail: Detail) -> Result<Self, ImportError> {
         file.drain(..start::split(&file).0.len());
         let own = File::open(&file).and_then(|own| own.ensure_whole().map(|()| own)).map_err(fault)?;
+        let has_rings = |piece| own.sites(piece).is_ok_and(|all| all.iter().any(|site| site.is_protected));
+        if detail.equipment.is_some() && (0..own.pieces()).into_par_iter().any(has_rings) {
+            return Err(fault(equipment::NOT_ON_RINGS));
+        }
         Ok(Self { hash: own.short_hash(), file, detail })
     }
 
@@ -90,31 +94,26 @@ impl Country {
         self.file
     }
 
-    /// The whole, for a plan that cannot be [laid](Self::lay). `numbered` stand for the answer's own edges.
-    pub fn whole(&self, answer: &Answer, numbered: Option<&[u32]>) -> Result<Plan, ImportError> {
-        let instance = Instance::read(&self.file).map_err(fault)?;
-        let listed = numbered.map(|edges| {
-            let listed = |(from, to, cost)| Some((from, to, decimal(&cost)?));
-            Answer { edges: instance.stated_edges(edges).into_iter().map(listed).collect(), ..answer.clone() }
-        });
-        let atlas = Atlas::new(&self.file, instance.into());
+    /// The whole, for a plan that cannot be [laid](Self::lay).
+    pub fn whole(&self, answer: &Passed) -> Result<Plan, ImportError> {
+        let atlas = Atlas::new(&self.file, Instance::read(&self.file).map_err(fault)?.into());
         atlas.check(&self.detail)?;
-        Ok(atlas.in_detail(self.detail.clone()).plan_of_its_job(listed.as_ref().unwrap_or(answer)))
+        Ok(atlas.in_detail(self.detail.clone()).plan_of_its_job(answer))
     }
 
     /// The answer's plan as a [`Pyramid`](super::Pyramid).
-    pub fn pyramid(&self, answer: &Answer, numbered: Option<&[u32]>) -> Result<Vec<u8>, ImportError> {
+    pub fn pyramid(&self, answer: &Passed) -> Result<Vec<u8>, ImportError> {
         let builder = Builder::new(&File::open(&self.file).map_err(fault)?);
         let add =
             |[cables, sites]: [Keyed; 2]| builder.add(cables.rows).and_then(|()| builder.add(sites.rows));
-        let plan = match self.lay_answer(answer, numbered) {
+        let plan = match self.lay(answer) {
             Some(laying) => laying.hand_over(
                 answer,
                 draw::layers(true, Vec::new(), Vec::new()),
                 |_, rows| add(rows),
                 &|_| (),
             )?,
-            None => self.whole(answer, numbered)?,
+            None => self.whole(answer)?,
         };
         builder.finish_plan(plan).map_err(fault)
     }
@@ -124,16 +123,9 @@ impl Country {
         Builder::of_sites(&File::open(start::split(file).1).map_err(fault)?).map_err(fault)
     }
 
-    pub fn lay_answer(&self, answer: &Answer, numbered: Option<&[u32]>) -> Option<Laying<'_>> {
-        self.lay_edges(numbered.map(Edges::Numbered).or(answer.edges.as_deref().map(Edges::Listed))?)
-    }
-
     /// `None` for a plan that only the whole can tell: one with no exchange, with phases, rings or forced routes, or with nothing dug.
-    pub fn lay(&self, edges: &[api::Edge]) -> Option<Laying<'_>> {
-        self.lay_edges(Edges::Listed(edges))
-    }
-
-    fn lay_edges(&self, edges: Edges) -> Option<Laying<'_>> {
+    pub fn lay(&self, answer: &Passed) -> Option<Laying<'_>> {
+        let edges = answer.edges()?;
         (!self.detail.needs_the_whole()).then_some(())?;
         let (file, mut entries, mut tips) = (File::open(&self.file).ok()?, Vec::new(), Vec::new());
         for legend in [file.head().ok()?, file.legend(file.pieces()).ok()?] {

@@ -4,10 +4,13 @@ use super::atlas::{Atlas, Laid};
 use super::bill;
 use super::columns::{CABLE_COLUMNS, ROUTE_COLUMNS, SITE_COLUMNS, TOWN_COLUMNS};
 use super::detail::Detail;
+use super::division::Edges;
 use super::layers::Plan;
+use super::passed::Passed;
 use super::rows::Rows;
 use super::{equipment, tree};
 use crate::ImportError;
+use crate::amounts::decimal;
 use crate::error::quote;
 use crate::hashing::HashSet;
 use crate::read::gis::write::{Keyed, Layer, Row};
@@ -15,6 +18,7 @@ use crate::read::gis::{Fields, Shape};
 use crate::read::site::Site;
 use api::Answer;
 use rayon::prelude::*;
+use std::borrow::Cow;
 
 /// Of the site at a vertex. `forgone` are those that are not served, if there is a tree.
 pub fn status(vertex: Option<u32>, forgone: Option<&HashSet<u32>>) -> &'static str {
@@ -48,7 +52,7 @@ impl Atlas {
         let fault = match self.sites.iter().find(is_town) {
             _ if detail.equipment.is_none() => return Ok(()),
             _ if !self.is_of_roads() => "equipment needs a map that was imported with --roads".into(),
-            _ if self.has_rings() => "equipment cannot yet be placed on rings".into(),
+            _ if self.has_rings() => equipment::NOT_ON_RINGS.into(),
             Some(site) => format!(
                 "equipment is for sites of up to {} premises, and {} has more",
                 equipment::MOST_PREMISES,
@@ -77,27 +81,37 @@ impl Atlas {
         (self.with_its_spot(self.rerouted(laid, &stops, &forgone), &stops), forgone)
     }
 
+    pub(super) fn listed<'a>(&self, answer: &'a Passed) -> Option<Cow<'a, [api::Edge]>> {
+        let listed = |(from, to, cost)| Some((from, to, decimal(&cost)?));
+        Some(match answer.edges()? {
+            Edges::Listed(edges) => edges.into(),
+            Edges::Numbered(edges) => {
+                self.solved.stated_edges(edges).into_iter().filter_map(listed).collect()
+            }
+        })
+    }
+
     /// The edges of the file that an answer's plan is drawn from, counted from 0.
-    pub fn laid_edges(&self, answer: &Answer) -> Vec<usize> {
-        let edges = answer.edges.as_deref().unwrap_or_default();
+    pub fn laid_edges(&self, answer: &Passed) -> Vec<usize> {
+        let edges = &self.listed(answer).unwrap_or_default();
         self.as_served(self.find(edges), edges).0.iter().map(|laid| laid.edge - 1).collect()
     }
 
     /// The plan names this instance only if the answer does. Without that it proves nothing.
-    pub fn plan(&self, answer: &Answer) -> Plan {
+    pub fn plan(&self, answer: &Passed) -> Plan {
         self.plan_with_head(answer, answer.instance == self.lineage.instance)
     }
 
-    /// That of the [adopted](Self::adopt) answer.
-    pub fn plan_of_its_job(&self, answer: &Answer) -> Plan {
+    /// It names this instance, whatever the answer does.
+    pub fn plan_of_its_job(&self, answer: &Passed) -> Plan {
         self.plan_with_head(answer, true)
     }
 
-    fn plan_with_head(&self, answer: &Answer, names_the_instance: bool) -> Plan {
-        let found = self.find(answer.edges.as_deref().unwrap_or_default());
-        let tree =
-            answer.edges.as_ref().map(|_| tree::write(found.par_iter().map(|laid| laid.edge).collect()));
-        let edges = answer.edges.as_deref();
+    fn plan_with_head(&self, answer: &Passed, names_the_instance: bool) -> Plan {
+        let edges = self.listed(answer);
+        let edges = edges.as_deref();
+        let found = self.find(edges.unwrap_or_default());
+        let tree = edges.map(|_| tree::write(found.par_iter().map(|laid| laid.edge).collect()));
         let (laid, forgone) = self.as_served(found, edges.unwrap_or_default());
         self.draw(
             self.head(answer, names_the_instance, tree),

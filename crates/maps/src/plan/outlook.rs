@@ -104,9 +104,14 @@ impl Outlook {
         Some(if rate > 1e-9 { (1.0 - (1.0 + rate).powf(-years)) / rate } else { years })
     }
 
+    /// Of the premises that have no revenue of their own, were all connected.
+    fn yearly(&self, market: &Market) -> f64 {
+        self.yearly_revenue.map_or(0.0, f64::from_bits) * market.unpriced as f64
+    }
+
     /// Over all the years, as it is worth today. A site's own revenue is that already.
     pub fn income(&self, market: &Market) -> Amount {
-        let yearly = self.yearly_revenue.map_or(0.0, f64::from_bits) * market.unpriced as f64;
+        let yearly = self.yearly(market);
         match self.take_up.or(self.yearly_revenue) {
             Some(_) => {
                 money(self.take_up() * (float(&market.revenue) + yearly * self.annuity().unwrap_or(0.0)))
@@ -126,8 +131,9 @@ impl Outlook {
         let income = self.income(market);
         fields = fields.with_amount("income", Some(&income));
         fields.set_number("margin", &income.change_from(outlay));
+        let yearly = |years: f64| self.take_up() * (float(&market.revenue) / years + self.yearly(market));
         let years =
-            self.annuity().map(|annuity| (100.0 * float(outlay) * annuity / float(&income)).round() / 100.0);
+            self.years.map(|own| (100.0 * float(outlay) / yearly(f64::from_bits(own))).round() / 100.0);
         fields.with("payback_years", years).with_amount("subsidy", Some(&outlay.minus(outlay.min(&income))))
     }
 

@@ -49,6 +49,8 @@ impl Atlas {
             lineage,
             numbers: None,
             places: instance.clone(),
+            solved: instance.clone(),
+            ties: Vec::new(),
             instance,
             detail: Detail::default(),
             is_geographic: false,
@@ -80,6 +82,7 @@ impl Atlas {
                 "Lines of the file's legend that are damaged, so that sites or cables may not be shown";
             atlas.notes.insert(0, format!("{note}: {damaged}."));
         }
+        atlas.instance = atlas.untied(&atlas.solved);
         atlas.index_stretches();
         let edges = atlas.edges().take_while(|_| !terms.tips.is_empty());
         let to_tips = Vec::from_iter(edges.filter(|(_, ends)| terms.tips.contains(&ends[1])));
@@ -109,8 +112,14 @@ impl Atlas {
             return None;
         };
         let notes = legend::read_notes(file).collect();
-        (lineage.variant_of.first() == self.lineage.instance.as_ref())
-            .then(|| (Self { instance, lineage, notes, price: Some(price.clone()), ..self.clone() }, price))
+        let (instance, solved) = (self.untied(&instance), instance);
+        (lineage.variant_of.first() == self.lineage.instance.as_ref()).then(|| {
+            (Self { instance, solved, lineage, notes, price: Some(price.clone()), ..self.clone() }, price)
+        })
+    }
+
+    fn untied(&self, solved: &Arc<Instance>) -> Arc<Instance> {
+        if self.ties.is_empty() { solved.clone() } else { solved.with_ends(&self.ties).into() }
     }
 
     fn learn_demands(&mut self, Terms { held, revenues, premises, required, .. }: &Terms) {
@@ -127,6 +136,11 @@ impl Atlas {
                     (required.contains(&vertex), premises.get(&vertex).copied());
                 town.revenue = prize.or_else(|| revenues.get(&vertex).cloned());
             }
+        }
+        for &(root, capacity) in self.instance.exchanges().iter().flat_map(|terms| &terms.capacities) {
+            let root = self.instance.number_of(root);
+            let town = self.towns.get_mut(self.gates.get(&root).unwrap_or(&root));
+            town.into_iter().for_each(|town| town.capacity = Some(capacity));
         }
         for town in self.towns.values_mut().filter(|town| town.opening.is_some()) {
             (town.serve, town.is_source) = (true, true);
@@ -218,6 +232,10 @@ impl Atlas {
             }
             Entry::Forgone(first, count) => self.forgone = first..first.saturating_add(count),
             Entry::Finding(finding) => self.findings.push(*finding),
+            Entry::Tied(edge, ends) => {
+                let is_an_edge = (1..=self.solved.graph().edges().len()).contains(&edge);
+                self.ties.extend(is_an_edge.then(|| (edge as u32 - 1, ends)))
+            }
             Entry::Forced(edge, stub) => drop(self.forced.insert(stub, edge)),
             Entry::Held(vertex, revenue) => drop(terms.held.insert(vertex, revenue)),
             Entry::Revenue(vertex, revenue) => drop(terms.revenues.insert(vertex, revenue)),

@@ -279,6 +279,7 @@ fn town_fields(town: &Town, is_connected: bool, status: &str) -> Fields {
         .with("revenue", &town.revenue)
         .with("source", town.is_source.then_some(true))
         .with_amount(OPENING_COST, town.opening.as_ref())
+        .with("capacity", town.capacity)
         .with("required", town.is_required.then_some(true))
         .with("premises", serve.then(|| town.premises()))
         .with(WAS_SERVED, (town.was_served && serve && !town.is_source).then_some(true))

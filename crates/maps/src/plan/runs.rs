@@ -261,7 +261,9 @@ fn absorb_specks(feed: &Feed, roads: &[Option<&Road>], drafts: &mut Vec<Draft>) 
     let kind = |draft: &Draft| roads[draft.nodes[0]].map(|road| &road.kind);
     let is_speck = |draft: &Draft| {
         let most = kind(draft).and_then(|kind| kind.quote.rate).map(|rate| rate * TOUCH_METRES);
-        draft.polyline.iter().all(|&at| at == draft.polyline[0]) && Some(float(&draft.cost)) <= most
+        let is_a_spot =
+            draft.polyline.first().is_some_and(|first| draft.polyline.iter().all(|at| at == first));
+        is_a_spot && Some(float(&draft.cost)) <= most
     };
     let specks = Vec::from_iter(drafts.extract_if(.., |draft| is_speck(draft)));
     let mut touching = HashMap::<_, Vec<usize>>::default();

@@ -6,11 +6,11 @@ use super::draw::status;
 use super::feed::{Feed, Node};
 use super::layers::Plan;
 use super::outlook::Market;
+use super::passed::Passed;
 use crate::amounts::{decimal, float, sum};
 use crate::hashing::HashSet;
 use crate::price::role::Role;
 use crate::read::gis::Fields;
-use api::Answer;
 use steiner::format::Amount;
 
 #[derive(Default)]
@@ -39,7 +39,12 @@ pub struct Joint {
 }
 
 impl Atlas {
-    pub(crate) fn skeleton(&self, edges: &[api::Edge]) -> Skeleton {
+    pub(crate) fn skeleton(&self, answer: &Passed) -> Option<Skeleton> {
+        Some(self.guess(&self.listed(answer)?))
+    }
+
+    /// The same of a tree that may break the rules, so none of its figures may be shown.
+    pub(crate) fn guess(&self, edges: &[api::Edge]) -> Skeleton {
         let (laid, forgone) = self.as_served(self.find(edges), edges);
         let stops = self.stops(&|vertex| status(vertex, Some(&forgone)));
         let (feed, number) = (Feed::without_metres(&self.instance, &laid, &stops), |&vertex: &u32| {
@@ -78,7 +83,8 @@ impl Atlas {
             skeleton.premises += stop.premises;
         }
         let fees = stops.iter().filter(|stop| stop.vertex.is_some()).filter_map(|stop| stop.fee);
-        Skeleton { spend: sum(&Vec::from_iter(laid.iter().map(|laid| &laid.cost).chain(fees))), ..skeleton }
+        let spend = sum(&Vec::from_iter(laid.iter().map(|laid| &laid.cost).chain(fees)));
+        Skeleton { spend, ..skeleton }
     }
 
     pub(crate) fn has_revenues(&self) -> bool {
@@ -101,8 +107,8 @@ impl Atlas {
     }
 
     /// `is_kept` is for each joint of the answer's skeleton. Such a plan is no answer to any instance, so it names none.
-    pub(crate) fn plan_of_part(&self, answer: &Answer, is_kept: &[bool]) -> Plan {
-        let edges = answer.edges.as_deref().unwrap_or_default();
+    pub(crate) fn plan_of_part(&self, answer: &Passed, is_kept: &[bool]) -> Plan {
+        let edges = &self.listed(answer).unwrap_or_default();
         let (mut laid, mut forgone) = self.as_served(self.find(edges), edges);
         let stops = self.stops(&|vertex| status(vertex, Some(&forgone)));
         let (feed, mut is_laid) =

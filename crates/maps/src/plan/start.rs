@@ -1,7 +1,8 @@
-//! An earlier plan as a starting tree. One of this very instance names its edges. One that does not, but was drawn from
-//! these very lines, is traced point by point. Any other is matched by place, since vertex numbers change with the roads.
+//! An earlier plan as a starting tree. One of an instance with these edges names them. Any other that was drawn from
+//! these very lines is traced point by point. The rest are matched by place, since vertex numbers change with the roads.
 
 use super::atlas::Atlas;
+use super::cover::{Cover, Part};
 use super::drawing::Drawing;
 use super::items::Item;
 use super::twins;
@@ -31,11 +32,38 @@ enum Trace {
 }
 
 impl Atlas {
+    /// The section for a plan's edges.
+    pub fn start_along(&self, plan: &Drawing) -> Result<Vec<u8>, ImportError> {
+        Ok(match self.named(plan) {
+            Some(edges) => self.section(&edges, Vec::new()),
+            None => self.section(&[], self.edges_along(plan)?),
+        })
+    }
+
+    /// The edges that it lists, if it is of this instance, or else if they are the cables that it digs.
+    fn named(&self, plan: &Drawing) -> Option<Vec<u32>> {
+        let edges = self.numbers_of(plan)?;
+        if plan.head.text(&["instance"]).is_some_and(|hash| hash == self.instance.hash()) {
+            return Some(edges);
+        }
+        let cover = Cover::new(plan.cables.iter().map(|cable| &cable.polyline[..]));
+        let is_dug = |&edge: &usize| {
+            self.is_geographic && self.is_cable(edge) && self.instance.graph().edges()[edge - 1].cost > 0
+        };
+        let is_drawn = |&edge: &usize| {
+            let polyline = self.ends(edge).map(|ends| self.polyline(edge, ends)).unwrap_or_default();
+            let is_along = |part: &Part| part.is_covered || earth::length(&part.polyline) <= BESIDE_METRES[0];
+            cover.split(&polyline, BESIDE_METRES[0]).is_ok_and(|parts| parts.iter().all(is_along))
+        };
+        let dug = Vec::from_iter(edges.iter().map(|&edge| edge as usize + 1).filter(is_dug));
+        let ends = Vec::from_iter(edges.iter().map(|&edge| self.vertices(edge as usize + 1)));
+        let is_its_tree =
+            !dug.is_empty() && self.instance.check_shape(&ends).is_ok() && dug.par_iter().all(is_drawn);
+        is_its_tree.then_some(edges)
+    }
+
     /// The ends of the edges that lie along a plan's cables. They need not be a tree.
     pub fn edges_along(&self, plan: &Drawing) -> Result<Vec<[u32; 2]>, ImportError> {
-        if let Some(edges) = self.answer_of(plan).and_then(|answer| answer.edges) {
-            return Ok(edges.into_iter().map(|(from, to, _)| [from, to]).collect());
-        }
         if !self.is_geographic {
             return Err(ImportError(
                 "a plan can only start an instance that was imported, with its places".into(),
@@ -44,7 +72,8 @@ impl Atlas {
         let edges = self.traced(plan).map_or_else(|| self.matched_by_place(plan), Ok)?;
         let spot = edges.is_empty().then(|| self.spot_of(plan)).flatten();
         let reached: HashSet<u32> = edges.iter().flatten().copied().chain(spot).collect();
-        let hung = self.edges_of_other_sites(&reached);
+        let hung =
+            self.edges_of_other_sites(&reached, self.has_a_rule().then(|| self.served_by(plan)).as_ref());
         let hubs = self.edges_of_hubs(&reached);
         let gates = self.gates.iter().map(|(&gate, &own)| [own, gate]);
         let mut gates = Vec::from_iter(gates.filter(|[own, _]| reached.contains(own)));
@@ -52,11 +81,14 @@ impl Atlas {
         Ok([edges, hung, hubs, gates].concat())
     }
 
+    fn served_by(&self, plan: &Drawing) -> HashSet<u32> {
+        let ids: HashSet<_> = plan.served().into_iter().filter_map(|site| twins::id(&site.fields)).collect();
+        self.sites.iter().filter(|site| ids.contains(&site.id)).filter_map(|site| site.vertex).collect()
+    }
+
     /// A plan with no cable serves all its sites from one vertex, which has them within reach.
     fn spot_of(&self, plan: &Drawing) -> Option<u32> {
-        let ids: HashSet<_> = plan.served().into_iter().filter_map(|site| twins::id(&site.fields)).collect();
-        let served = self.sites.iter().filter(|site| ids.contains(&site.id));
-        let served: HashSet<_> = served.filter_map(|site| site.vertex).collect();
+        let served = self.served_by(plan);
         let mut within_reach = BTreeMap::<u32, HashSet<u32>>::new();
         for (edge, [site, spot]) in self.edges().filter(|_| self.is_of_roads()) {
             if served.contains(&site) && self.stretch(edge).is_none() && !self.forgone.contains(&edge) {
@@ -186,9 +218,16 @@ impl Atlas {
     }
 
     /// A plan draws nothing for a site that is within reach of its cables, or that it leaves unserved. Each such site
-    /// gets the cheapest edge that hangs it from these, unless its revenue is less.
-    fn edges_of_other_sites(&self, reached: &HashSet<u32>) -> Vec<[u32; 2]> {
-        let sites = self.sites.iter().filter_map(|site| site.vertex).filter(|site| !reached.contains(site));
+    /// gets the cheapest edge that hangs it from these, unless its revenue is less. One more site may break a rule, so
+    /// there are then `only` the plan's own. With a longest route each gets all its cheapest edges, since few may keep that.
+    pub(super) fn edges_of_other_sites(
+        &self,
+        reached: &HashSet<u32>,
+        only: Option<&HashSet<u32>>,
+    ) -> Vec<[u32; 2]> {
+        let sites = self.sites.iter().filter_map(|site| site.vertex);
+        let sites =
+            sites.filter(|site| !reached.contains(site) && only.is_none_or(|only| only.contains(site)));
         let mut cheapest: BTreeMap<u32, Option<_>> = sites.map(|site| (site, None)).collect();
         for (edge, [site, other]) in self.edges() {
             if let Some(best) = cheapest.get_mut(&site)
@@ -203,7 +242,15 @@ impl Atlas {
                 .entry(self.instance.number_of(prize.site))
                 .and_modify(|best| *best = best.filter(|best| best.0 <= prize.cost));
         }
-        cheapest.into_iter().filter_map(|(site, best)| Some([site, best?.1])).collect()
+        let is_as_cheap = |&(edge, [site, other]): &(usize, [u32; 2])| {
+            let cost = self.instance.graph().edges()[edge - 1].cost;
+            reached.contains(&other)
+                && cheapest.get(&site).is_some_and(|best| best.is_some_and(|own| own.0 == cost))
+        };
+        match self.instance.routes() {
+            Some(_) => self.edges().filter(is_as_cheap).map(|(_, ends)| ends).collect(),
+            None => cheapest.into_iter().filter_map(|(site, best)| Some([site, best?.1])).collect(),
+        }
     }
 }
 

@@ -44,18 +44,23 @@ impl Drawing {
 }
 
 impl Atlas {
+    /// Those that a plan lists, counted from 0, if this instance has so many.
+    pub(super) fn numbers_of(&self, plan: &Drawing) -> Option<Vec<u32>> {
+        let numbers =
+            read(&plan.head.text(&["tree"]).unwrap_or_default(), self.instance.graph().edges().len())?;
+        numbers.into_iter().map(|edge| (edge as u32).checked_sub(1)).collect()
+    }
+
     /// The answer that a plan was drawn from, if that was about this instance.
-    pub fn answer_of(&self, Drawing { head, .. }: &Drawing) -> Option<Answer> {
+    pub fn answer_of(&self, plan @ Drawing { head, .. }: &Drawing) -> Option<Answer> {
         let instance = head.text(&["instance"]).filter(|hash| hash == self.instance.hash())?;
         let stated = |name| amount(head, name).as_ref().and_then(decimal);
-        let edge = |edge: usize| {
-            let [from, to] = self.ends(edge)?;
-            let (.., cost) =
-                self.instance.tolls().net((from, to, self.instance.stated_cost(edge as u32 - 1)));
+        let listed = |edge| {
+            let (from, to, cost) = self.instance.tolls().net(edge);
             Some((from, to, decimal(&cost)?))
         };
-        let numbers = read(&head.text(&["tree"]).unwrap_or_default(), self.instance.graph().edges().len())?;
-        let edges = numbers.into_iter().map(edge).collect::<Option<_>>()?;
+        let edges = self.solved.stated_edges(&self.numbers_of(plan)?);
+        let edges = edges.into_iter().map(listed).collect::<Option<_>>()?;
         Some(Answer {
             name: head.text(&["name"]).unwrap_or_default(),
             instance: Some(instance),

@@ -3,7 +3,7 @@
 use crate::ImportError;
 use crate::import::Imported;
 use crate::parallel::drop_aside;
-use crate::plan::{Atlas, Drawing};
+use crate::plan::{Atlas, Passed};
 use std::sync::Arc;
 use steiner::Instance;
 use steiner::format::start;
@@ -19,9 +19,17 @@ pub struct Variant<F = String> {
     pub(super) keeps_numbers: bool,
 }
 
-/// For a variant whose vertices are still the original's, as those of a [repricing](super::Change::reprice) are.
-pub fn start_of(edges: &[api::Edge]) -> Vec<u8> {
+fn by_ends(edges: &[api::Edge]) -> Vec<u8> {
     start::write(edges.iter().map(|&(from, to, _)| [from, to]))
+}
+
+/// Of a file that was just written: whether it has no longest route, and no edge that was tied.
+fn are_ends_enough(file: &[u8]) -> bool {
+    let lacks = |line: &&str| memchr::memmem::find(file, line.as_bytes()).is_none();
+    match pieces::File::open(file) {
+        Ok(file) => file.manifest.facts.limit.is_none(),
+        Err(_) => ["\nSECTION Routes\n", "\n#map {\"tied\""].iter().all(lacks),
+    }
 }
 
 impl<F: AsRef<[u8]>> Variant<F> {
@@ -35,28 +43,37 @@ impl<F: AsRef<[u8]>> Variant<F> {
         }
     }
 
-    /// The old plan as a starting tree, to go in front of the file. `edges` are its answer's.
-    pub fn start(&self, plan: &Drawing, edges: &[api::Edge]) -> Result<Vec<u8>, ImportError> {
-        if self.imported.obstacle.is_some() {
-            return Ok(Vec::new());
-        }
+    /// The original's tree as a start, to go in front of the file.
+    pub fn start(&self, original: &Atlas, answer: &Passed) -> Result<Vec<u8>, ImportError> {
         let file = self.imported.file.as_ref();
-        if self.keeps_numbers {
-            return Ok(start_of(edges));
+        let Some(edges) = answer.edges.as_ref().filter(|_| self.imported.obstacle.is_none()) else {
+            return Ok(Vec::new());
+        };
+        if self.keeps_numbers && are_ends_enough(file) && !original.has_ties() {
+            return Ok(by_ends(edges));
         }
         let instance = Instance::read(file).map_err(|error| ImportError(error.to_string()))?;
         let atlas = Atlas::new(file, Arc::new(instance));
-        let ends = atlas.edges_along(plan)?;
+        let start = atlas.start_from(original, answer, self.keeps_numbers);
         drop_aside(atlas);
-        Ok(start::write(ends.into_iter()))
+        start
     }
 
-    /// Puts that in front of it.
-    pub fn start_from(&mut self, plan: &Drawing, edges: &[api::Edge]) -> Result<(), ImportError>
+    /// The same for a [repricing](super::Change::reprice) of `original`, which is not read whole.
+    pub fn start_of_repricing(&self, original: &[u8], answer: &Passed) -> Vec<u8> {
+        let file = self.imported.file.as_ref();
+        match (!are_ends_enough(file)).then(|| answer.repriced(original, file)).flatten() {
+            Some(edges) => start::write_with_costs(edges.into_iter()),
+            None => answer.edges.as_deref().map(by_ends).unwrap_or_default(),
+        }
+    }
+
+    /// Puts its [start](Self::start) in front of it.
+    pub fn start_from(&mut self, original: &Atlas, answer: &Passed) -> Result<(), ImportError>
     where
         F: Into<Vec<u8>> + TryFrom<Vec<u8>> + Default,
     {
-        let mut all = self.start(plan, edges)?;
+        let mut all = self.start(original, answer)?;
         all.append(&mut std::mem::take(&mut self.imported.file).into());
         self.imported.file = all.try_into().ok().expect("a start is text");
         Ok(())

@@ -18,7 +18,7 @@ mod trend;
 
 pub(crate) use notes::{is_of_pricing, strip};
 
-pub use made::{Variant, start_of};
+pub use made::Variant;
 
 use crate::import::Imported;
 use crate::model::draft::Draft;

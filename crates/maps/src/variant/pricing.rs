@@ -82,8 +82,8 @@ pub fn apply(draft: &mut Draft, text: &str) -> Result<String, ImportError> {
         }));
         let wanted = options.iter().filter(|(site, premises)| **premises > 0 && !lost.contains(site));
         draft.demands.extend(wanted.map(|(&site, _)| (site, Demand::Required)));
-        // With nothing to hold it to one part of the map, only the solver can choose the part. So it is with too little room.
-        if !is_held && !draft.cut_off().is_empty() || crate::limits::shortfall(draft).is_some() {
+        // With nothing to hold it to one part of the map, only the solver can choose the part. So it is with any capacity.
+        if !is_held && !draft.cut_off().is_empty() || !draft.terms.capacities.is_empty() {
             let costs = Vec::from_iter(draft.edges.iter().map(|edge| draft.amount(&edge.cost)));
             offer(draft, &costs.iter().sum::<Amount>().plus(1));
         }

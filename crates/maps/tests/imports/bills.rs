@@ -97,7 +97,8 @@ fn an_exchange_is_no_customer() {
 fn an_answer_with_no_tree_has_no_amounts() {
     let solved = street(&[(0.0, json!({})), (100.0, json!({}))]).plan();
     for status in [Status::Infeasible, Status::TimeLimit] {
-        let (plan, mut file) = (solved.atlas.plan(&Answer { status, ..Answer::default() }), Vec::new());
+        let (plan, mut file) =
+            (solved.plan_if(|own| *own = Answer { status, ..Answer::default() }), Vec::new());
         let rows = Vec::from_iter(plan.bill.layer().rows.into_iter().map(|row| row.fields));
         assert_eq!(json!(rows), json!([{"class": "no plan", "status": status}]));
         plan.write_geopackage(std::io::Cursor::new(&mut file)).unwrap();

@@ -104,7 +104,7 @@ impl Chain {
         let mut variant = variant.unwrap_or_else(|fault| panic!("{}: {fault}", self.story));
         assert_eq!(variant.imported.obstacle.is_none(), truth.is_some(), "{}", self.story);
         if let Some((old, _)) = self.plans.last().filter(|(old, _)| old.file == self.file) {
-            variant.start_from(&old.drawing(), old.answer.edges.as_deref().unwrap()).unwrap();
+            variant.start_from(&old.atlas, &old.answer).unwrap();
         }
         self.file = variant.imported.file;
         assert_eq!(self.file.contains("No plan can exist"), truth.is_none(), "{}", self.story);

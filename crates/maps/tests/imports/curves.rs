@@ -23,7 +23,8 @@ pub fn trace(file: &str, targets: Vec<Target>) -> (Vec<Value>, Vec<(Value, Value
         for price in prices {
             let file = String::from_utf8(curve.variant(&price, budget).unwrap()).unwrap();
             assert!(!file.contains("\nDD ") && !file.contains("\"site\""), "a solve needs no map");
-            curve.add([curve.trial(file.as_bytes(), Solved::new(file.clone()).answer).unwrap()]);
+            curve
+                .add([curve.trial(file.as_bytes(), Solved::new(file.clone()).answer.into_answer()).unwrap()]);
         }
     }
     let outcome = |target| {

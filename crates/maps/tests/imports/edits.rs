@@ -135,8 +135,9 @@ fn one_layer_of_a_plan_has_no_spend_and_proves_nothing() {
 fn a_stored_plan_still_says_how_its_costs_were_rounded() {
     let solved = towns("id,lat,lon\na,48,9\nb,48,10\n", "from,to,cost\na,b,1.9\n");
     let rounded = serde_json::from_str(r#"{"decimals": 0, "cost": 1}"#).unwrap();
-    let (answer, mut files) = (api::Answer { rounded, ..solved.answer }, [Vec::new(), Vec::new()]);
-    let plan = solved.atlas.plan(&answer);
+    let (answer, mut files) =
+        (api::Answer { rounded, ..api::Answer::clone(&solved.answer) }, [Vec::new(), Vec::new()]);
+    let plan = solved.plan_if(|own| *own = answer.clone());
     plan.write_geojson(&mut files[0])
         .and_then(|()| plan.write_geopackage(std::io::Cursor::new(&mut files[1])))
         .unwrap();

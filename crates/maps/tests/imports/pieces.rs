@@ -3,7 +3,7 @@
 use crate::town::*;
 use api::Answer;
 use gridwise_maps::gis::write::Layer;
-use gridwise_maps::plan::{Catalogue, Comparison, Country, Detail};
+use gridwise_maps::plan::{Catalogue, Comparison, Country, Detail, Passed};
 use gridwise_maps::variant::Change;
 use gridwise_maps::{Atlas, Budget, Form, Rules, TooFar};
 use rand::{Rng, SeedableRng};
@@ -129,7 +129,8 @@ fn pieces_hold_the_problem_and_give_the_plan_of_their_text() {
 fn drawn(file: &[u8], answer: &Answer, threads: usize) -> Result<Vec<u8>, String> {
     let (country, mut geopackage) = (Country::new(file.into(), Detail::default()).unwrap(), Vec::new());
     rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap().install(|| {
-        let laying = country.lay(answer.edges.as_ref().unwrap()).ok_or("it cannot be laid")?;
+        let answer = &Passed::new(file, answer).map_err(|error| error.to_string())?;
+        let laying = country.lay(answer).ok_or("it cannot be laid")?;
         let plan = laying.draw(answer, &|_| ()).map_err(|error| error.to_string())?;
         plan.write_geopackage(Cursor::new(&mut geopackage)).map_err(|error| error.to_string())
     })?;
@@ -178,7 +179,7 @@ fn districts_open_the_same_exchanges_and_place_the_same_equipment() {
         let atlas = Atlas::new(&file, Arc::new(parse(&file))).in_detail(detail.clone());
         atlas.plan_of_its_job(&solved.answer).write_geojson(&mut whole).unwrap();
         let country = Country::new(file, detail.clone()).unwrap();
-        let laying = country.lay(solved.answer.edges.as_ref().unwrap()).unwrap();
+        let laying = country.lay(&solved.answer).unwrap();
         laying.draw(&solved.answer, &|_| ()).unwrap().write_geojson(&mut parted).unwrap();
         assert!(whole == parted, "seed {seed}");
     }
@@ -191,9 +192,8 @@ fn countries_compare_as_their_whole_plans_do() {
         let other = Town { tariffs: Some("class,price\nresidential,1\ndrop,7\n"), ..other };
         let solved = [town, other].map(|own| (written(&own.request(), Form::Pieces), own.plan().answer));
         let countries = solved.map(|(file, answer)| (Country::new(file, Detail::default()).unwrap(), answer));
-        let plans = countries
-            .each_ref()
-            .map(|(own, answer)| own.lay_answer(answer, None).unwrap().draw(answer, &|_| ()).unwrap());
+        let plans =
+            countries.each_ref().map(|(own, answer)| own.lay(answer).unwrap().draw(answer, &|_| ()).unwrap());
         let parted = Comparison::of_countries(plans.each_ref()).unwrap();
         let [a, b] = plans.map(|own| own.unpacked().into_drawing());
         let whole = Comparison::new(&a, &b, &Budget::unlimited()).unwrap();
@@ -205,7 +205,7 @@ fn countries_compare_as_their_whole_plans_do() {
 #[test]
 fn districts_refuse_what_is_no_plan() {
     let town = county(1, false);
-    let (file, Solved { answer, .. }) = (written(&town.request(), Form::Pieces), town.plan());
+    let (file, answer) = (written(&town.request(), Form::Pieces), town.plan().answer.into_answer());
     let edges = answer.edges.clone().unwrap();
     for place in 0..edges.len() {
         let (mut fewer, mut dearer) = (edges.clone(), edges.clone());
@@ -218,11 +218,7 @@ fn districts_refuse_what_is_no_plan() {
     }
     let twice = Answer { edges: Some([&edges[..], &edges[..1]].concat()), ..answer.clone() };
     assert!(drawn(&file, &twice, 1).is_err());
-    assert!(
-        drawn(&file, &Answer { cost: "1".parse().ok(), ..answer }, 1)
-            .unwrap_err()
-            .contains("not what it says")
-    );
+    assert!(drawn(&file, &Answer { cost: "1".parse().ok(), ..answer }, 1).unwrap_err().contains(", not 1"));
 }
 
 #[test]

@@ -70,7 +70,7 @@ fn last_quarters_plan_is_existing_cable_even_if_the_roads_have_moved() {
 }
 
 fn cost_of_start(old: &Solved, new: &Solved) -> f64 {
-    let start = start::write(new.atlas.edges_along(&old.drawing()).unwrap().into_iter());
+    let start = new.atlas.start_along(&old.drawing()).unwrap();
     let instance = Instance::parse(&[&start, new.file.as_bytes()].concat(), Settings::default()).unwrap();
     let edges = instance.stated_edges_of_start().unwrap();
     instance.total(&edges).to_string().parse().unwrap()
@@ -173,7 +173,7 @@ fn a_plan_starts_its_own_instance_with_its_very_tree() {
     let plan = Town { sites, rules, ..last_quarter() }.plan();
     assert!(plan.those("kind", "cable").is_empty() && plan.answer.edges.as_ref().unwrap().len() == 2);
     let ends = plan.answer.edges.iter().flatten().map(|&(from, to, _)| [from, to]);
-    assert_eq!(plan.atlas.edges_along(&plan.drawing()).unwrap(), Vec::from_iter(ends));
+    assert_eq!(plan.atlas.start_along(&plan.drawing()).unwrap(), start::write(ends));
 }
 
 #[test]

@@ -29,9 +29,9 @@ fn every_feature_is_found_by_its_place_and_every_site_by_its_id() {
         let detail = Detail::new(false, None, (number == 1).then_some("900")).unwrap();
         let (country, answer) =
             (Country::new(written(&town.request(), Form::Pieces), detail).unwrap(), town.plan().answer);
-        let pyramid = Pyramid::open(country.pyramid(&answer, None).unwrap().into()).unwrap();
+        let pyramid = Pyramid::open(country.pyramid(&answer).unwrap().into()).unwrap();
         let mut plan = Vec::new();
-        country.whole(&answer, None).unwrap().write_geojson(&mut plan).unwrap();
+        country.whole(&answer).unwrap().write_geojson(&mut plan).unwrap();
         let (all, head) = (features(&plan), read(&pyramid.head()));
         assert_eq!(head["bill"], read(&plan)["bill"]);
         let at_zoom = |zoom, sides| features(&pyramid.features(Window { zoom, sides }));

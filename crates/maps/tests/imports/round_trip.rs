@@ -31,19 +31,21 @@ fn parse(file: &str) -> Instance {
     Instance::parse(file.as_bytes(), Settings::default()).unwrap()
 }
 
-/// The GeoJSON and the CSV of a plan that lays every route.
 fn export(file: &str) -> (Value, String) {
+    export_without(file, 0)
+}
+
+/// The GeoJSON and the CSV of a plan that lays every route after the first few, but for those that close a cycle.
+fn export_without(file: &str, first: usize) -> (Value, String) {
     let instance = Arc::new(parse(file));
-    let edges = instance.graph().edges().iter();
-    let edges: Vec<_> = edges
-        .map(|edge| {
-            format!("[{},{},{}]", edge.ends[0] + 1, edge.ends[1] + 1, instance.format_cost(edge.cost))
-        })
-        .collect();
-    let rest =
-        r#""job":"","name":"test","status":"running","nodes":0,"seconds":0,"share_done":0,"priority":0"#;
-    let answer: Answer =
-        serde_json::from_str(&format!(r#"{{{rest},"edges":[{}]}}"#, edges.join(","))).unwrap();
+    let mut trees = steiner::DisjointSets::new(instance.graph().vertex_count());
+    let laid = instance.graph().edges().iter().zip(0..).skip(first).filter(|own| trees.join(own.0.ends));
+    let edges = instance.stated_edges(&Vec::from_iter(laid.map(|own| own.1)));
+    let cost = instance.total(&edges).to_string().parse().ok();
+    let listed = edges.into_iter().map(|(from, to, cost)| (from, to, cost.to_string().parse().unwrap()));
+    let edges = instance.is_feasible().then(|| listed.collect());
+    let answer = Answer { name: "test".into(), edges, cost, ..Answer::default() };
+    let answer = gridwise_maps::plan::Passed::owning(file.as_bytes(), answer).unwrap();
     let (atlas, mut geojson, mut csv) = (Atlas::new(file.as_bytes(), instance), Vec::new(), Vec::new());
     atlas.plan(&answer).write_geojson(&mut geojson).unwrap();
     atlas.plan(&answer).write_csv(&mut csv).unwrap();
@@ -141,7 +143,8 @@ fn geojson_routes_snap_to_towns_and_keep_their_shape() {
         feature("MultiLineString", json!([[[11, 50.0001], [10, 50]]]), json!({"cost": "2.5"})),
     ]})
     .to_string();
-    let (map, csv) = export(&import(layer.as_bytes(), given(&layer)).unwrap().file);
+    let file = import(layer.as_bytes(), given(&layer)).unwrap().file;
+    let (map, csv) = (export(&file).0, export_without(&file, 1).1);
     assert_eq!(
         map["features"][0]["geometry"]["coordinates"],
         json!([[10.0, 50.0], [10.3, 51.0], [10.6, 51.0], [11.0, 50.0]])

@@ -3,7 +3,7 @@
 use api::Answer;
 use geo::{Destination, Geodesic};
 use gridwise_maps::gis::{Dataset, Source};
-use gridwise_maps::plan::{Detail, Drawing};
+use gridwise_maps::plan::{Detail, Drawing, Passed};
 use gridwise_maps::variant::{Change, Variant};
 use gridwise_maps::{Atlas, Budget, Hints, Import, Imported, Rules, TooFar};
 use local::{Options, Outcome};
@@ -162,6 +162,7 @@ impl Solved {
             (stated.parse().unwrap(), Atlas::new(file.as_bytes(), instance).in_detail(detail));
         let answer =
             Answer { instance: hash, cost: stated.parse().ok(), lower_bound: stated.parse().ok(), ..answer };
+        let answer = Passed::owning(file.as_bytes(), answer).unwrap();
         let (plan, mut geojson, mut geopackage, mut report) =
             (atlas.plan(&answer), Vec::new(), Vec::new(), Vec::new());
         plan.write_geojson(&mut geojson).unwrap();
@@ -175,7 +176,7 @@ impl Solved {
 pub struct Solved {
     pub file: String,
     pub atlas: Atlas,
-    pub answer: Answer,
+    pub answer: Passed<'static>,
     pub cost: f64,
     pub geojson: Vec<u8>,
     pub geopackage: Vec<u8>,
@@ -216,8 +217,15 @@ impl Solved {
 
     pub fn what_if(&self, change: Value) -> Self {
         let mut variant = self.variant(change).unwrap();
-        variant.start_from(&self.drawing(), self.answer.edges.as_deref().unwrap()).unwrap();
+        variant.start_from(&self.atlas, &self.answer).unwrap();
         Self::new(variant.imported.file)
+    }
+
+    /// Of its answer with this change.
+    pub fn plan_if(&self, change: impl FnOnce(&mut Answer)) -> gridwise_maps::plan::Plan {
+        let mut answer = Answer::clone(&self.answer);
+        change(&mut answer);
+        self.atlas.plan(&Passed::owning(self.file.as_bytes(), answer).unwrap())
     }
 
     pub fn drawing(&self) -> Drawing {

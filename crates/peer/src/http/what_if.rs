@@ -9,10 +9,11 @@ use super::receiving;
 use super::refusal::{Outcome, bad_input};
 use super::settings::settings;
 use super::state::Shared;
+use crate::packed::pass;
 use api::{ErrorKind, job_name};
 use axum::body::Body;
 use axum::response::Response;
-use maps::variant::{Change, Variant, start_of};
+use maps::variant::{Change, Variant};
 use maps::{Atlas, Budget, Form};
 use serde::Serialize;
 use std::io::Write;
@@ -62,7 +63,8 @@ pub fn vary(
     let repriced = delivery.attached.then(|| change.reprice(&job.file, [&job.answer.name; 2])).flatten();
     let variant = match repriced {
         Some(mut own) => {
-            own.imported.file.splice(..0, job.answer.edges.as_deref().map(start_of).unwrap_or_default());
+            let start = own.start_of_repricing(&job.file, &pass(&job.file, &job.loaded, job.answer)?);
+            own.imported.file.splice(..0, start);
             own
         }
         None => changed(change, job, delivery, budget)?,
@@ -78,24 +80,21 @@ fn changed(
     budget: &Budget,
 ) -> Result<Variant<Vec<u8>>, api::Error> {
     let Job { file, loaded, answer } = job;
-    let Some(instance) = loaded.into_file() else {
+    let Some(instance) = loaded.file() else {
         return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
     };
     delivery.allow(instance.graph().edges().len())?;
     let form = if delivery.attached { Form::of(&file) } else { Form::Stp };
-    let (edges, mut drawing) = (answer.edges.as_deref(), None);
-    let atlas = || edges.map(|_| Atlas::new(&file, instance.clone()));
+    let answer = pass(&file, &loaded, answer)?;
+    let atlas = || answer.edges.as_ref().map(|_| Atlas::new(&file, instance.clone()));
     let early = (!change.force.is_empty()).then(atlas).flatten();
     let change =
         Change { laid: early.iter().flat_map(|atlas| atlas.laid_edges(&answer)).collect(), ..change.clone() };
-    let variant = rayon::in_place_scope(|scope| {
-        scope.spawn(|_| drawing = early.or_else(atlas).map(|atlas| atlas.plan(&answer).into_drawing()));
-        change.apply_in_form(&file, &instance, [&answer.name; 2], form, budget)
-    });
+    let variant = change.apply_in_form(&file, instance, [&answer.name; 2], form, budget);
     let mut variant = variant.map_err(|error| bad_input(error).0)?;
     variant.require_plan(&answer).map_err(|error| bad_input(error).0)?;
-    if let Some((drawing, edges)) = drawing.zip(edges) {
-        variant.start_from(&drawing, edges).map_err(|error| bad_input(error).0)?;
+    if let Some(atlas) = early.or_else(atlas) {
+        variant.start_from(&atlas, &answer).map_err(|error| bad_input(error).0)?;
     }
     Ok(variant)
 }

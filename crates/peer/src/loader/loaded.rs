@@ -190,7 +190,7 @@ fn shown_cost(instance: &steiner::Instance, stated: &[(u32, u32, Amount)]) -> Am
     instance.total(stated).less(instance.tolls().total())
 }
 
-fn shown_edges(instance: &steiner::Instance, stated: Vec<(u32, u32, Amount)>) -> Vec<api::Edge> {
+pub(crate) fn shown_edges(instance: &steiner::Instance, stated: Vec<(u32, u32, Amount)>) -> Vec<api::Edge> {
     let edges =
         stated.into_par_iter().with_min_len(EDGES_FOR_A_THREAD).map(|edge| instance.tolls().net(edge));
     edges.map(|(from, to, cost)| (from, to, json_number(cost))).collect()

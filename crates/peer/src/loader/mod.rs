@@ -6,8 +6,8 @@ mod registry;
 mod settings;
 mod units;
 
+pub(crate) use loaded::shown_edges;
 pub use loaded::{Loaded, WeakLoaded, fall_back_on_start, gap_ppm};
 pub use registry::run_task;
 pub use settings::JobSettings;
 pub use units::Units;
-pub(crate) use units::json_number;

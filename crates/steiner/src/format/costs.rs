@@ -37,7 +37,7 @@ impl std::str::FromStr for Rounding {
 }
 
 /// How the graph's costs stand to the file's.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Costs {
     pub scale: Scale,
     /// The finest place that any of the file's costs needs.

@@ -125,7 +125,7 @@ fn digits(mantissa: &[u8]) -> impl Iterator<Item = &u8> {
 pub struct Amount(Exact);
 
 /// Amounts by their keys, in less memory than each would take by itself.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Amounts {
     /// Each key, with its power of ten, and where its bytes end.
     entries: Vec<(u32, i32, usize)>,

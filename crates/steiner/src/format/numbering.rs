@@ -7,7 +7,7 @@ use crate::graph::Vertex;
 /// The checker has the same rule (`crates/proof/spec/certificate.md`).
 const SPARE_VERTICES: usize = 1 << 16;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Numbering {
     /// Vertex `n` of the file is vertex `n - 1`, of this many.
     All(usize),

@@ -2,14 +2,32 @@
 
 use super::line::{Line, unexpected};
 use super::stp::{BYTE_ORDER_MARK, is, line_end};
-use super::{Fault, ParseError};
+use super::{Amount, Fault, ParseError};
+use std::fmt::Display;
 
 const OPENING: &[u8] = b"SECTION Start";
 
 /// The section for edges with these ends, in the file's own numbers.
 pub fn write(ends: impl Iterator<Item = [u32; 2]>) -> Vec<u8> {
-    let lines: String = ends.map(|[from, to]| format!("E {from} {to}\n")).collect();
-    [OPENING, b"\n", lines.as_bytes(), b"END\n"].concat()
+    section(ends.map(|[from, to]| format!("E {from} {to}\n")))
+}
+
+/// The same with their costs, which tell parallel edges apart. Only a longest route can make the dearer one the better.
+pub fn write_with_costs(edges: impl Iterator<Item = (u32, u32, impl Display)>) -> Vec<u8> {
+    section(edges.map(|(from, to, cost)| format!("E {from} {to} {cost}\n")))
+}
+
+fn section(lines: impl Iterator<Item = String>) -> Vec<u8> {
+    [OPENING, b"\n", String::from_iter(lines).as_bytes(), b"END\n"].concat()
+}
+
+/// An edge's ends, and the word that follows them.
+pub(crate) struct Given<'a>(pub [u64; 2], pub Option<&'a [u8]>);
+
+impl Given<'_> {
+    pub fn cost(&self) -> Option<Amount> {
+        Amount::parse(str::from_utf8(self.1?).ok()?)
+    }
 }
 
 /// Each that has a word, with its number, where it ends, that word and the rest. They are read as the file's own are.
@@ -35,15 +53,14 @@ pub fn split(bytes: &[u8]) -> (&[u8], &[u8]) {
     bytes.split_at(lines.find(|line| is(line.2, "end")).map_or(bytes.len(), |line| line.1))
 }
 
-/// The ends of each edge. A cost may follow them, and is not read.
-pub(crate) fn parse(section: &[u8]) -> Result<Vec<[u64; 2]>, ParseError> {
+pub(crate) fn parse(section: &[u8]) -> Result<Vec<Given<'_>>, ParseError> {
     let mut edges = Vec::new();
     for (number, _, word, mut line) in lines(section).skip(1) {
         let edge = match word {
             _ if is(word, "end") => return Ok(edges),
-            _ if is(word, "e") => {
-                line.integer("a vertex").and_then(|from| Ok([from, line.integer("a vertex")?]))
-            }
+            _ if is(word, "e") => line
+                .integer("a vertex")
+                .and_then(|from| Ok(Given([from, line.integer("a vertex")?], line.word()))),
             _ => Err(unexpected("E or END in the Start section", Some(word))),
         };
         edges.push(edge.map_err(|fault| ParseError { line: number, fault })?);

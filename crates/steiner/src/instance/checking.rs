@@ -66,12 +66,22 @@ impl Instance {
 
     /// The first of the file's edges between these two numbers that has this stated cost, and is the shortest.
     pub fn find_edge(&self, from: u32, to: u32, cost: &Amount) -> Option<EdgeId> {
-        let mut ends = [self.numbering.vertex_of(from)?, self.numbering.vertex_of(to)?];
-        ends.sort_by_key(|&end| self.graph.neighbours(end).len());
-        let parallel = self.graph.neighbours(ends[0]).iter().filter(|next| next.vertex == ends[1]);
         let length = |edge: EdgeId| self.routes.as_ref().map(|routes| routes.lengths[edge as usize]);
-        let alike = parallel.map(|next| next.edge).filter(|&edge| self.stated_cost(edge) == *cost);
+        let alike = self.edges_between(from, to).filter(|&edge| self.stated_cost(edge) == *cost);
         alike.min_by_key(|&edge| (length(edge), edge))
+    }
+
+    /// Those between two numbers, in the file's order.
+    pub fn edges_between(&self, from: u32, to: u32) -> impl Iterator<Item = EdgeId> {
+        self.vertex_of(from).zip(self.vertex_of(to)).into_iter().flat_map(|(from, to)| {
+            let mut ends = [from, to];
+            ends.sort_by_key(|&end| self.graph.neighbours(end).len());
+            self.graph
+                .neighbours(ends[0])
+                .iter()
+                .filter(move |next| next.vertex == ends[1])
+                .map(|next| next.edge)
+        })
     }
 }
 

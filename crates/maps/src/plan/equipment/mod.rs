@@ -23,6 +23,7 @@ use steiner::format::Amount;
 pub const NOTE: &str = "The equipment is the cheapest for this tree. The tree was chosen without it, so another may cost less in all.";
 /// A site with more is a town, and no building.
 pub const MOST_PREMISES: u32 = 100_000;
+pub const NOT_ON_RINGS: &str = "equipment cannot yet be placed on rings";
 
 /// Of a cable.
 pub const FIBRES: &str = "fibres";

@@ -8,6 +8,7 @@ use serde_json::value::RawValue;
 
 const OTHER_PRICE: &str = "they put different prices on a premise that is left unserved";
 const OTHER_REVENUES: &str = "they have other revenues to forgo";
+const BUILDS_ON: &str = "one of them builds on an earlier plan, whose cost it leaves out";
 const NO_SITES: &str = "one of them has only its cables, and no fees or revenues";
 const NO_CABLES: &str = "one of them has only its sites, and no cables";
 const OTHER_RULES: &str = "one of them has the drops of an older release; import that again";
@@ -57,7 +58,7 @@ fn more_or_less(change: &BigDecimal) -> String {
 
 impl Figures {
     pub(super) fn margin(&self) -> Option<BigDecimal> {
-        Some(exact(&self.revenue)? - exact(&self.spent)?)
+        Some(exact(&self.revenue_won)? - exact(&self.spent)?)
     }
 
     /// The revenue of all that are served, and of all that could be. A plan with no revenues has none of either.
@@ -79,7 +80,9 @@ impl Figures {
             || (self.price.as_deref() == Some("") && self.lineage.instance != other.lineage.instance);
         let is_partial = (self.lacks_sites && other.sites_count) || (other.lacks_sites && self.sites_count);
         let lack = (self.lacks_cables || other.lacks_cables).then_some(NO_CABLES);
-        has_other_price.then_some(OTHER_PRICE).or(lack).or(is_partial.then_some(NO_SITES))
+        let builds_on = self.served_before != other.served_before && !self.is_kin_of(other);
+        let lack = lack.or(is_partial.then_some(NO_SITES)).or(builds_on.then_some(BUILDS_ON));
+        has_other_price.then_some(OTHER_PRICE).or(lack)
     }
 
     /// Whether their optima differ in a way that the changes between them cannot cause.
@@ -118,7 +121,7 @@ impl Figures {
             [change(&self.lower_bound, &earlier.cost), change(&self.cost, &earlier.lower_bound)]
                 .map(|bound| bound.filter(|_| doubt.is_none()));
         let proved = doubt.is_none() && self.is_proved() && earlier.is_proved();
-        let spent = change(&self.spent, &earlier.spent);
+        let spent = change(&self.spent, &earlier.spent).filter(|_| mismatch != Some(BUILDS_ON));
         let takings = self.takings().zip(earlier.takings());
         let takings = takings.filter(|_| self.revenue.is_some() || earlier.revenue.is_some());
         let margin =
@@ -147,21 +150,26 @@ impl Figures {
             (None, _) if doubt == Some(OTHER_PRICE) => {
                 format!("{} {} The two cannot be compared: {OTHER_PRICE}.", earlier.words(), self.words())
             }
-            (None, _) => match mismatch {
-                Some(lack) => format!("The two costs cannot be compared: {lack}."),
-                None => [earlier, self].map(Self::words).join(" "),
-            },
-            (Some(_), _) if self.served_before > earlier.served_before && !self.is_kin_of(earlier) => {
-                let own = self
+            (None, _) if doubt == Some(BUILDS_ON) => {
+                let (later, other) = if self.served_before > earlier.served_before {
+                    (self, earlier)
+                } else {
+                    (earlier, self)
+                };
+                let own = later
                     .spent
                     .as_ref()
                     .map(|own| format!(", and spends {own} on top of it"))
                     .unwrap_or_default();
                 format!(
-                    "{name} builds on an earlier plan{own}. Its difference from {} is no saving.",
-                    earlier.name
+                    "{} builds on an earlier plan{own}. Its difference from {} is no saving.",
+                    later.name, other.name
                 )
             }
+            (None, _) => match mismatch {
+                Some(lack) => format!("The two costs cannot be compared: {lack}."),
+                None => [earlier, self].map(Self::words).join(" "),
+            },
             (Some(found), Some((spent, margin))) if !same_revenues => {
                 // A margin falls by as much as the cost rises.
                 let range = range.map(|[least, most]| [most, least].map(|bound| margin + found - bound));

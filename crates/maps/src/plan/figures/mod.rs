@@ -48,7 +48,7 @@ pub struct Figures {
     #[serde(skip)]
     lacks_cables: bool,
     /// The sites that earlier plans served.
-    #[serde(skip)]
+    #[serde(default)]
     served_before: usize,
 }
 

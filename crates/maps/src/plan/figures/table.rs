@@ -28,7 +28,9 @@ impl Figures {
             let all =
                 serde_json::to_string(plan).ok().and_then(|json| serde_json::from_str::<Fields>(&json).ok());
             let mut fields = Attributes::from(all.unwrap_or_default()).fields();
-            ["terms", "price", "lineage", "revenue"].into_iter().for_each(|name| fields.remove(name));
+            ["terms", "price", "lineage", "revenue", "served_before"]
+                .into_iter()
+                .for_each(|name| fields.remove(name));
             let Difference { cost_change, spent_change, margin_change, same_revenues, proved, doubt, .. } =
                 plan.difference_from(&plans[0]);
             let change = cost_change.filter(|_| doubt.is_none() || !plan.has_other_terms_than(&plans[0]));

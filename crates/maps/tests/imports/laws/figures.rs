@@ -3,7 +3,7 @@
 use super::village::{cables, course, number, site, street, villages};
 use crate::bills::towns;
 use crate::town::{Solved, Town, dataset, layer, line, lines, point};
-use api::{Answer, Status};
+use api::Status;
 use gridwise_maps::Budget;
 use gridwise_maps::plan::{Comparison, Detail, Drawing, Figures};
 use serde_json::{Value, json};
@@ -11,8 +11,8 @@ use serde_json::{Value, json};
 #[test]
 fn what_is_not_known_is_blank() {
     for (seed, _, plan) in villages(10) {
-        let stopped = Answer { status: Status::Cancelled, cost: None, edges: None, ..plan.answer.clone() };
-        let table = Figures::table(&[Figures::of_answer(&plan.answer), plan.atlas.plan(&stopped).figures()]);
+        let stopped = plan.plan_if(|own| (own.status, own.cost, own.edges) = (Status::Cancelled, None, None));
+        let table = Figures::table(&[Figures::of_answer(&plan.answer), stopped.figures()]);
         let [alone, stopped] = [0, 1].map(|row| json!(table.rows[row].fields));
         for name in ["sites_served", "premises_served", "spent", "per_site_served", "revenue_won"] {
             assert!(alone[name].is_null() && stopped[name].is_null(), "seed {seed}: {name}");

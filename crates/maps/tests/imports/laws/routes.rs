@@ -4,7 +4,7 @@ use super::village::{cables, number, site, street, villages};
 use crate::town::{Solved, Town, dataset, layer, lines, point};
 use api::{Answer, Edge};
 use gridwise_maps::Rules;
-use gridwise_maps::plan::Detail;
+use gridwise_maps::plan::{Detail, Passed};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_pcg::Pcg64Mcg;
@@ -53,8 +53,9 @@ fn every_best_tree_over_the_same_paid_cable_is_the_same_plan() {
         let atlas = plan.atlas.clone().in_detail(Detail::new(false, None, Some("900")).unwrap());
         let drawn = |edges: &[Edge]| {
             let mut file = Vec::new();
+            let answer = Answer { edges: Some(edges.into()), ..Answer::clone(&plan.answer) };
             atlas
-                .plan(&Answer { edges: Some(edges.into()), ..plan.answer.clone() })
+                .plan(&Passed::new(plan.file.as_bytes(), &answer).unwrap())
                 .write_geojson(&mut file)
                 .unwrap();
             serde_json::from_slice::<Value>(&file).unwrap()["features"].as_array().unwrap().clone()
@@ -120,7 +121,7 @@ fn a_ring_of_built_cable_between_towns_gives_each_its_shortest_route() {
     let plan = Solved::new(import.run(&gridwise_maps::Budget::unlimited()).unwrap().file);
     for tree in [[(1, 2), (1, 3)], [(1, 2), (2, 3)], [(1, 3), (2, 3)]] {
         let edges = Some(tree.map(|(from, to)| (from, to, "0".parse().unwrap())).into());
-        let drawn = plan.atlas.plan(&Answer { edges, ..plan.answer.clone() });
+        let drawn = plan.plan_if(|own| own.edges = edges);
         let starts = drawn.cables.rows.iter().filter_map(|cable| cable.fields.text(&["from"]));
         assert_eq!(Vec::from_iter(starts), ["a", "a"], "{tree:?}");
     }

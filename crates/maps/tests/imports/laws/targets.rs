@@ -28,7 +28,7 @@ fn a_coverage_that_can_be_met_has_a_plan_whichever_solves_were_lost() {
                     0 | 1 if round < 2 => continue,
                     2 if round < 2 => Answer { status: Status::Cancelled, ..Answer::default() },
                     3 if seed % 2 == 0 => Answer { status: Status::TimeLimit, ..Answer::default() },
-                    _ => Solved::new(file.clone()).answer,
+                    _ => Solved::new(file.clone()).answer.into_answer(),
                 };
                 has_run_out |= answer.status == Status::TimeLimit;
                 curve.add([curve.trial(file.as_bytes(), answer).unwrap()]);

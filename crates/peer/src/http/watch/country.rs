@@ -159,8 +159,8 @@ pub fn write_sites(file: &[u8], reply: &mut dyn Write) -> Done {
 }
 
 pub fn write_pyramid(job: (PackedAnswer, Vec<u8>), detail: Detail, reply: &mut dyn Write) -> Done {
-    let (country, answer, numbered) = open_country(job, detail)?;
-    let pyramid = country.pyramid(&answer, numbered.as_deref()).map_err(|error| bad_input(error).0)?;
+    let (country, answer) = open_country(job, detail)?;
+    let pyramid = country.pyramid(&answer).map_err(|error| bad_input(error).0)?;
     drop(country);
     reply.write_all(&pyramid).map_err(unavailable)
 }

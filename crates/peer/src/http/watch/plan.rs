@@ -19,7 +19,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use maps::Budget;
 use maps::gis::{Fields, Source, write};
-use maps::plan::{Assumptions, Comparison, Country, Detail, Drawing, Figures};
+use maps::plan::{Assumptions, Comparison, Country, Detail, Drawing, Figures, Passed};
 use protocol::JobId;
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
@@ -206,14 +206,14 @@ async fn in_detail(state: &State, _: &Turn, key: Key) -> Outcome<Bytes> {
     Ok(plan)
 }
 
-/// Of a file in pieces, with its answer, and any numbers that stand for that one's edges.
+/// Of a file in pieces, with its answer.
 pub fn open_country(
     (packed, file): (PackedAnswer, Vec<u8>),
     detail: Detail,
-) -> Result<(Country, Answer, Option<Vec<u32>>), api::Error> {
-    let (answer, numbered) = packed.numbered(&file)?;
+) -> Result<(Country, Passed<'static>), api::Error> {
+    let answer = packed.passed(&file)?;
     crate::memory::return_freed_memory();
-    Ok((Country::new(file, detail).map_err(refused)?, answer, numbered))
+    Ok((Country::new(file, detail).map_err(refused)?, answer))
 }
 
 pub fn refused(why: impl ToString) -> api::Error {
@@ -227,19 +227,21 @@ pub fn write_plan(
     reply: &mut dyn Write,
 ) -> Done {
     if format != Format::Roads && Country::is_one(&job.1, &detail) {
-        let (country, answer, numbered) = open_country(job, detail)?;
-        return match country.lay_answer(&answer, numbered.as_deref()) {
+        let (country, answer) = open_country(job, detail)?;
+        return match country.lay(&answer) {
             Some(laying) if format.needs_no_rows() => {
                 format.write(&laying.sum_up(&answer, &|_| ()).map_err(refused)?, reply)
             }
             Some(laying) => format.write_packed(laying.draw(&answer, &|_| ()).map_err(refused)?, reply),
-            None => format.write(&country.whole(&answer, numbered.as_deref()).map_err(refused)?, reply),
+            None => format.write(&country.whole(&answer).map_err(refused)?, reply),
         };
     }
     let Job { file, loaded, answer } = Job::of(job)?;
     if let Some(instance) = loaded.file() {
         detail.check(instance).map_err(|error| bad_input(error).0)?;
     }
+    let answer = if format == Format::Roads { Answer { edges: None, ..answer } } else { answer };
+    let answer = crate::packed::pass(&file, &loaded, answer)?;
     let atlas = loaded.atlas(&file).map_err(refused)?;
     drop((file, loaded));
     atlas.check(&detail).map_err(|error| bad_input(error).0)?;
