@@ -195,13 +195,7 @@ fn optimum_with_rings(map: &Trenches, records: &mut Records, threads: usize) -> 
             return Err(rejection!("it is out of order"));
         };
         let passed = prices.into_iter().map(|(row, price)| Ok((rings::pass(&model, row)?, price)));
-        let passed = passed.collect::<Checked<Vec<_>>>()?;
-        let bound = rings::bound(
-            &model,
-            &code,
-            shift,
-            &Vec::from_iter(passed.iter().map(|(row, price)| (row, *price))),
-        )?;
+        let bound = rings::bound_by(&model, &code, shift, passed)?;
         Ok(vec![(code, bound)])
     })
 }

@@ -1,6 +1,6 @@
 //! The checker's own reading of a file that is in pieces. `crates/pieces/README.md` has the layout.
 
-use crate::listing::{Listing, MAX_VERTICES, Number};
+use crate::listing::{Listing, MAX_PLACES, MAX_VERTICES, Number};
 use crate::rejection::{ensure, rejection};
 use crate::units::Ends;
 use crate::{Checked, Cost, MAX_COST, Vertex};
@@ -111,6 +111,7 @@ fn opened(mut unread: &[u8]) -> Checked<Opened<'_>> {
         count <= MAX_EDGES && vertex_count <= MAX_VERTICES && sites <= vertex_count as u64,
         "it is too large"
     );
+    ensure!(i64::from(manifest.decimals) <= MAX_PLACES, "too many decimals: the limit is {MAX_PLACES}");
     take(&mut unread, manifest.head.bytes)?;
     let is_dense =
         |piece: &Piece| u64::from(piece.edges.max(piece.sites)) / MOST_PER_BYTE > piece.graph.bytes;

@@ -8,6 +8,7 @@ mod model;
 mod rows;
 
 pub use crate::trenches::{Point, Trenches, Walk};
+pub(crate) use bound::bound_by;
 pub use bound::{bound, receipt};
 pub use model::{Column, Model};
 pub use rows::{PassedRow, pass};

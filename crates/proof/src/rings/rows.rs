@@ -99,6 +99,10 @@ fn written_out(model: &Model, row: &RingRow) -> Checked<(Terms, i64)> {
                 let own = written_out(model, row)?;
                 terms.extend(own.0);
                 least += own.1;
+                // Rows may repeat, and each may have all of a hub's edges.
+                if terms.len() > 2 * model.columns().len() {
+                    (terms, least) = gathered(model, terms, least);
+                }
             }
             let ((terms, least), half) =
                 (gathered(model, terms, least), |number: i64| (number + 1).div_euclid(2));
