@@ -89,6 +89,7 @@ fn caveat(answer: &Answer) -> Option<String> {
         .into_iter()
         .chain(start)
         .chain(vouched)
+        .chain(answer.notes.iter().filter_map(|own| steiner::format::doubt_in(own)).map(String::from))
         .chain(other)
         .reduce(|first, second| format!("{first}, {second}"))
 }

@@ -212,6 +212,11 @@ impl Instance {
         &self.notes
     }
 
+    /// Those of its notes that say that the file may not have been read whole.
+    pub fn doubts(&self) -> impl Iterator<Item = &String> {
+        self.notes.iter().filter(|own| format::doubt_in(own).is_some())
+    }
+
     /// For a file that no job has yet.
     pub fn ensure_whole(&self) -> Result<(), &ParseError> {
         self.cut.as_ref().map_or(Ok(()), Err)

@@ -26,6 +26,7 @@ class Answer(TypedDict):
     assurance: str
     rounded: Rounded | None
     start: dict[str, Decimal | int] | None
+    notes: list[str]
     # As it was printed.
     text: bytes
 
@@ -33,7 +34,7 @@ class Answer(TypedDict):
 def parse_answer(text: bytes) -> Answer:
     """Costs may have more digits than a float."""
     return cast(
-        Answer, {"rounded": None, "start": None, **json.loads(text, parse_float=Decimal), "text": text}
+        Answer, {"rounded": None, "start": None, "notes": [], **json.loads(text, parse_float=Decimal), "text": text}
     )
 
 

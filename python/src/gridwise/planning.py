@@ -53,10 +53,14 @@ def import_map(output: str | Path, *, columns: Mapping[str, str] | None = None, 
     if code != 0:
         questions = json.loads(printed)["questions"] if printed else []
         raise Unanswered(said, questions) if questions else ValueError(said)
+    _warn(said)
+    return Path(output)
+
+
+def _warn(said: str) -> None:
     for line in said.splitlines():
         if line.startswith("warning: "):
-            warnings.warn(line.removeprefix("warning: "), stacklevel=2)
-    return Path(output)
+            warnings.warn(line.removeprefix("warning: "), stacklevel=3)
 
 
 def curve(
@@ -78,6 +82,7 @@ def curve(
     code, printed, said = (on if isinstance(on, Local) else Local()).call(["curve", Path(file).absolute(), *arguments])
     if code not in (0, UNPROVED):
         raise ValueError(said) if code == BAD_INPUT else GridwiseError(said)
+    _warn(said)
     return [Point(**json.loads(line, parse_float=Decimal)) for line in printed.splitlines()]
 
 

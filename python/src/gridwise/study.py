@@ -230,6 +230,10 @@ class Study:
             raise Infeasible("no tree joins the terminals")
         if answer["edges"] is None and answer["status"] != "infeasible":
             raise GridwiseError(answer["failure"] or f"{name} gave no tree: {answer['status']}")
+        # `what-if` warns of a variant's.
+        for note in () if self.plans else answer["notes"]:
+            if " EOF" in note:
+                warnings.warn(note, stacklevel=5)
         durable.replace(self._path(name, "json"), [answer["text"]])
         if self._folder:
             with durable.replacing(self._folder / f"{title}.json", [answer["text"]]):

@@ -54,7 +54,7 @@ pub fn brief_notes(file: &[u8]) -> Vec<String> {
 
 /// Whether these [`brief_notes`] came near one of their limits.
 pub fn may_lack_notes(brief: &[String]) -> bool {
-    brief.len() == MOST_BRIEF_NOTES
+    brief.len() >= MOST_BRIEF_NOTES
         || brief.iter().any(|note| note.chars().count() == BRIEF_CHARACTERS)
         || brief.iter().map(|note| json_bytes(note)).sum::<usize>() + BRIEF_CHARACTERS + 3 > MOST_BRIEF_BYTES
 }

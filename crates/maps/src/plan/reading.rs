@@ -82,6 +82,9 @@ impl Atlas {
                 "Lines of the file's legend that are damaged, so that sites or cables may not be shown";
             atlas.notes.insert(0, format!("{note}: {damaged}."));
         }
+        let doubts =
+            Vec::from_iter(atlas.instance.doubts().filter(|own| !atlas.notes.contains(own)).cloned());
+        atlas.notes.extend(doubts);
         atlas.instance = atlas.untied(&atlas.solved);
         atlas.index_stretches();
         let edges = atlas.edges().take_while(|_| !terms.tips.is_empty());

@@ -216,6 +216,7 @@ impl Change {
         let has_prizes = draft.demands.values().any(|demand| matches!(demand, Demand::Prize(_)));
         let lineage = Lineage { variant_of: ancestors, trend, ..lineage };
         notes::write(&mut draft.legend, has_prizes, lineage, [&origin, &words], loss);
+        imported.warnings.extend(notes::carry_doubts(&mut draft.legend, instance));
         let keeps_numbers = !is_imported_again;
         Ok((draft, Variant { imported, origin, words, rests_on_the_plan: has_rivals, keeps_numbers }))
     }

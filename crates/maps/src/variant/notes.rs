@@ -6,6 +6,7 @@ use crate::model::legend::Entry;
 use crate::model::lineage::Lineage;
 use crate::read::site::FORGONE_NOTE;
 use std::collections::BTreeSet;
+use steiner::format::doubt_in;
 
 /// The page looks for a job's relatives among those with this note.
 const VARIANT: &str = "Variant of `";
@@ -24,6 +25,17 @@ pub fn take(draft: &mut Draft) -> Option<(String, Vec<String>)> {
     let is_own = |note: &str| [VARIANT, CUT_OFF, NO_PLAN, PRICED].iter().any(|start| note.starts_with(start));
     draft.legend.retain(|entry| !matches!(entry, Entry::Note(note) if is_own(note)));
     Some(history)
+}
+
+/// A variant ends as a whole file does, so a note must say if its original did not. Returns each such note.
+pub fn carry_doubts(legend: &mut Vec<Entry>, original: &steiner::Instance) -> Vec<String> {
+    let notes = legend.iter().filter_map(|own| if let Entry::Note(note) = own { Some(note) } else { None });
+    let mut doubts = Vec::from_iter(notes.filter(|own| doubt_in(own).is_some()).cloned());
+    let new = Vec::from_iter(original.doubts().filter(|own| !doubts.contains(own)).cloned());
+    let after_first = legend.iter().position(|own| matches!(own, Entry::Note(_))).map_or(0, |own| own + 1);
+    legend.splice(after_first..after_first, new.iter().cloned().map(Entry::Note));
+    doubts.extend(new);
+    doubts
 }
 
 /// Of the sites with a revenue that no plan can reach.

@@ -196,8 +196,13 @@ impl Draft {
             loaded.check_for_fleet().map_err(|failure| ErrorKind::BadInput.because(failure.0))?;
             options.needs = Needs { to_read, to_work: mebibytes(loaded.bytes_to_plan(bytes)) };
             // Workers would search the plan that such a file brings, and its receipts are easy to forge.
-            let settings = JobSettings { gaps_of: None, ..settings.for_file(&loaded, notes) };
-            let settings = if settings.origin.is_some() { settings.cut_to_fit() } else { settings };
+            let mut settings = JobSettings { gaps_of: None, ..settings.for_file(&loaded, notes) };
+            // An answer without its edges has only these notes. A restored job keeps those that it had.
+            let doubt = loaded.file().and_then(|own| own.doubts().find(|own| !settings.notes.contains(own)));
+            let doubt = doubt.filter(|_| settings.origin.is_none());
+            settings.notes.splice(..0, doubt.cloned());
+            let settings =
+                if settings.origin.is_some() || doubt.is_some() { settings.cut_to_fit() } else { settings };
             if options.name.is_empty() {
                 options.name = job_name(loaded.name().unwrap_or("unnamed"));
             }

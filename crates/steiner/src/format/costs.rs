@@ -121,6 +121,16 @@ pub(super) struct StatedGraph<'a> {
     pub groups: Vec<Vertex>,
 }
 
+impl StatedGraph<'_> {
+    /// Its roots, its terminals and the vertices with a prize, sorted.
+    pub fn sites(&self) -> Vec<Vertex> {
+        let prized = self.prizes.iter().map(|prize| &prize.site);
+        let mut all = Vec::from_iter(self.roots.iter().chain(&self.terminals).chain(prized).copied());
+        all.sort_unstable();
+        all
+    }
+}
+
 pub(super) type Count<'a> = &'a dyn Fn(&StatedGraph) -> Result<(Counted, Costs), ParseError>;
 
 /// The same, counted in some decimal place.

@@ -44,6 +44,7 @@ impl File {
     ) -> Result<Self, ParseError> {
         let (size, has_root) = ((stated.vertices as u64, stated.edges.len()), !stated.roots.is_empty());
         let numbering = Numbering::of(&mut stated);
+        let doubts = Vec::from_iter(routes.as_ref().and_then(|section| section.note(&stated, &numbering)));
         let routes = routes.map(|section| section.finish(size, has_root, &numbering)).transpose()?;
         let protected = match protection {
             Some(section) if routes.is_some() => {
@@ -74,7 +75,7 @@ impl File {
             model,
             numbering,
             costs,
-            doubts: Vec::new(),
+            doubts,
             cut: None,
             coordinates: OnceLock::new(),
             has_new_lines: true,

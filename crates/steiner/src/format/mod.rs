@@ -4,6 +4,7 @@
 mod costs;
 mod decimal;
 pub(crate) mod disguise;
+mod doubts;
 mod exact;
 mod exchanges;
 mod fault;
@@ -30,6 +31,7 @@ mod tolls;
 
 pub use costs::{Costs, Rounding};
 pub use decimal::{Amount, Scale};
+pub use doubts::doubt_in;
 pub use exchanges::{Exchanges, Shortfall};
 pub use fault::{Fault, ParseError};
 pub use file::File;

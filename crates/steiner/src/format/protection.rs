@@ -36,10 +36,7 @@ impl ProtectionSection {
 
     /// The sites, sorted.
     pub fn finish(self, graph: &StatedGraph, numbering: &Numbering) -> Result<Vec<Vertex>, ParseError> {
-        let prized = graph.prizes.iter().map(|prize| &prize.site);
-        let [required, mut sites] = [&graph.terminals, &graph.roots].map(|own| own.clone());
-        sites.extend(required.iter().chain(prized));
-        sites.sort_unstable();
+        let (required, sites) = (&graph.terminals, graph.sites());
         let site = |&(number, line): &(u64, usize)| {
             let vertex = number.try_into().ok().and_then(|number| numbering.vertex_of(number));
             let site = vertex.filter(|vertex| sites.binary_search(vertex).is_ok());

@@ -1,5 +1,6 @@
 //! The Routes section: how long each edge is, and how much cable may lie between a site and its root.
 
+use super::costs::StatedGraph;
 use super::line::{Line, unexpected};
 use super::{Fault, MAX_EDGES, Numbering, ParseError};
 use crate::graph::Vertex;
@@ -63,6 +64,22 @@ impl RoutesSection {
             _ => {}
         }
         line.end()
+    }
+
+    /// Only a site has a limit, so one for another vertex changes nothing. An import gives those the highest.
+    pub fn note(&self, graph: &StatedGraph, numbering: &Numbering) -> Option<String> {
+        let mut stated = self.allowances.iter().filter(|own| own.2 != u32::MAX && own.1 > 0).peekable();
+        stated.peek()?;
+        let sites = graph.sites();
+        let is_idle = |own: &&(u64, usize, u32)| {
+            let vertex = own.0.try_into().ok().and_then(|number| numbering.vertex_of(number));
+            vertex.is_none_or(|vertex| sites.binary_search(&vertex).is_err())
+        };
+        let idle = Vec::from_iter(stated.filter(is_idle));
+        let (line, count) = (idle.first()?.1, idle.len());
+        Some(format!(
+            "Limits that hold for nothing, since their vertex is no site, from line {line} on: {count}."
+        ))
     }
 
     pub fn finish(

@@ -105,11 +105,9 @@ fn read(bytes: &[u8]) -> Result<Parser<'_>, ParseError> {
     }
     let mut lines = unread.unwrap_or_default().split(|&byte| byte == line_end);
     if !parser.has_eof {
-        parser
-            .doubts
-            .push("The file has no EOF line. If it was cut short, this is not its whole problem.".into());
+        parser.doubts.push(super::doubts::NO_EOF.into());
     } else if lines.any(|text| Line::new(text).word().is_some_and(|word| is(word, "section"))) {
-        parser.doubts.push(format!("The sections after EOF, in line {}, were not read.", parser.line));
+        parser.doubts.push(super::doubts::after_eof(parser.line));
     }
     Ok(parser)
 }
@@ -380,7 +378,7 @@ impl<'a> Parser<'a> {
         let file = File::of(stated, self.routes, self.protection, self.exchanges, count)?;
         Ok(File {
             name: self.name,
-            doubts: self.doubts,
+            doubts: [self.doubts, file.doubts].concat(),
             cut,
             coordinates: coordinates.into(),
             has_new_lines,

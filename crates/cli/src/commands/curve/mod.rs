@@ -115,6 +115,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let fleet = args.fleet(&stop)?;
     let Input { name, bytes, loaded, .. } = Input::read_map(&args.file)?;
     let Some(instance) = loaded.file() else { bail!("a synthetic tree has no premises") };
+    instance.doubts().for_each(|doubt| eprintln!("warning: {doubt}"));
     let detail = args.plan_files.detail()?;
     detail.check(instance)?;
     let mut curve = Curve::new(&bytes, instance.clone(), &name, args.points, targets, &Budget::unlimited())?;
