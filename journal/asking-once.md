@@ -61,7 +61,6 @@ A review had expected some 900 lines less. The source of `maps` grew by 570 line
 
 ## What is still not found
 
-- A sheet of sites from a register that no file here names is taken row for row, as a planner's own list is. `import` names the columns that it did not read.
-- A column with over 256 kinds passes for names. Such a layer nearly always has another column that is asked about, but this one is not listed.
+- A sheet of sites from a register that no file here names is taken row for row but for its `status`, as a planner's own list is. `import` names the columns that it did not read.
 - A word of the planner's own among many origins under `source` marks no exchange. The answer says that there is none. A few words among blanks are refused, `Bing` too, unless the column is a published schema's: that was dropped once as needless, and `OLT` then lost its exchange with only a remark.
-- A class in the tariffs that stands for `drop` in other words, such as `lead-in`, prices nothing, and is only reported.
+- [Five more gaps](bugs/five-columns-were-not-asked-about.md) were closed later.

@@ -57,3 +57,27 @@ def test_python_gets_the_questions_and_a_config_file_keeps_the_answers(tmp_path)
     assert float(gridwise.Study(tmp_path / "q.stp").plan.cost) == pytest.approx(2970, abs=2)
     (tmp_path / "answers.toml").write_text('[import]\ndig = ["art=Weg"]\nas_written = [3]\n')
     assert gridwise.import_map(tmp_path / "q.stp", config=tmp_path / "answers.toml", **flags).read_bytes() == answered
+
+
+@pytest.mark.parametrize("second", ["b.json", "a.json"])
+def test_a_tick_holds_for_its_own_file(page, second):
+    def duct(name, west, east):
+        feature = {"geometry": {"type": "LineString", "coordinates": [[west, 48], [east, 48]]}, "properties": {"vaihe": "k"}}
+        return {"name": name, "mimeType": "application/json", "buffer": json.dumps({"features": [feature]}).encode()}
+
+    road = json.dumps({"features": [{"geometry": {"type": "LineString", "coordinates": [[9, 48], [9.01, 48]]}}]}).encode()
+    if not page.locator("#upload").is_visible():
+        page.click("#new-job")
+    for field, name, content in [("roads", "roads.json", road), ("sites", "q.csv", SITES)]:
+        page.set_input_files(f"[name={field}]", {"name": name, "mimeType": "text/plain", "buffer": content})
+    page.locator("#add-existing").dispatch_event("click")
+    rows = page.locator(".existing-layer input[type=file]")
+    rows.nth(0).set_input_files(duct("a.json", 9, 9.008))
+    rows.nth(1).set_input_files(duct(second, 9.008, 9.01))
+    page.click("[name=start]")
+    boxes = page.locator("#questions input")
+    expect(boxes).to_have_count(2)
+    boxes.nth(1).uncheck()
+    page.click("[name=start]")
+    expect(page.locator("#job-status")).to_have_text("Optimal")
+    expect(page.locator("#cost")).to_contain_text("149.")

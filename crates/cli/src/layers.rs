@@ -43,13 +43,13 @@ impl Opened {
         let read = |path: &Path| {
             let name = path.display().to_string();
             ensure!(!path.is_dir(), "{name} is a folder. Give each of its files. {}", maps::gis::CONVERT);
-            let bytes = maps::plain_json(std::fs::read(path).context(name.clone())?);
+            let bytes = std::fs::read(path).context(name.clone())?;
             Ok(maps::gis::unpacked(&name, bytes, &Budget::unlimited()).map(|bytes| (name, bytes))?)
         };
         let mut files = vec![read(&path)?];
         match Format::of(&files[0].1) {
             Some(Format::Shapefile) => {
-                let mut beside = ["dbf", "shx", "prj", "cpg"]
+                let mut beside = ["dbf", "shx", "prj", "cpg", "headings"]
                     .into_iter()
                     .filter_map(|own| in_any_case(path.with_extension(own)));
                 beside.try_for_each(|path| read(&path).map(|file| files.push(file)))?;

@@ -100,6 +100,9 @@ async function imported(fields, name, layers, options, signal) {
   for (const each of [...layers, "avoid"]) request[each] = await layer(fields, each);
   const existing = existingRows().map(inputs).map(([{ files }, { value }]) => datasets(files, value));
   request.existing = (await Promise.all(existing)).flat();
+  // A question goes by its file's name.
+  const names = request.existing.map((file) => file.name);
+  for (const [at, name] of names.entries()) if (names.indexOf(name) < at) request.existing[at].name = `(${at + 1}) ${name}`;
   request.columns = Object.fromEntries(COLUMNS.map((column) => [column, fields[`column_${column}`].value.trim() || undefined]));
   const sent = [...layers.flatMap((each) => request[each]), ...request.existing].filter(Boolean);
   Object.assign(request, answers(sent.map((file) => file.name)));

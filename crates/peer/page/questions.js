@@ -22,12 +22,13 @@ function box(field, [yes, no], checked, ...words) {
   return element("label", { className: "inline" }, input, " ", ...words);
 }
 
-function column(field, { heading, values, has_more: hasMore }) {
+/** An answer names its file, since a value may mean something else in another. */
+function column(file, field, { heading, values, has_more: hasMore }) {
   const value = ({ value, count, km, is_left_out: isLeftOut }) => {
     const amount = element("small", {}, km == null ? ` ${count}` : ` ${(+km).toFixed(2)} km`);
-    return box(field, [`${heading}=${value}`, `${heading}!=${value}`], !isLeftOut, value, amount);
+    return box(field, [`${file}:${heading}=${value}`, `${file}:${heading}!=${value}`], !isLeftOut, value, amount);
   };
-  const others = hasMore ? [box(field, [`${heading}=*`], true, "All other values")] : [];
+  const others = hasMore ? [box(field, [`${file}:${heading}=*`], true, "All other values")] : [];
   const title = element("strong", { className: "wide" }, heading);
   return element("div", { className: "columns" }, title, ...values.map(value), ...others);
 }
@@ -41,7 +42,7 @@ export function ask(questions) {
     const earlier = [...asked.children].find((own) => own.name === name);
     if (about === "tariffs") for (const input of earlier?.querySelectorAll("input:not(:checked)") ?? []) input.parentNode.remove();
     const set = earlier ?? asked.appendChild(element("fieldset", { name }, legend));
-    set.append(...columns.map((own) => column(field, own)), ...ofRows);
+    set.append(...columns.map((own) => column(file, field, own)), ...ofRows);
   }
   asked.lastChild?.scrollIntoView({ block: "nearest" });
 }
@@ -49,7 +50,7 @@ export function ask(questions) {
 /** The lists under `built`, `dig`, `serve` and `as_written`, for the files of these names. */
 export function answers(files) {
   const all = {};
-  const sets = [...asked.children].filter((set) => files.some((file) => set.name.endsWith(` ${file}`)));
+  const sets = [...asked.children].filter((set) => files.includes(set.name.slice(set.name.indexOf(" ") + 1)));
   for (const input of sets.flatMap((set) => [...set.querySelectorAll("input")])) {
     const { field, yes, no } = meanings.get(input);
     const said = input.checked ? yes : no;

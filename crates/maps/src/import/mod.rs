@@ -2,6 +2,7 @@
 
 mod customers;
 mod existing;
+mod gathered;
 mod inherited;
 mod joints;
 mod kept;

@@ -7,7 +7,6 @@ use crate::budget::Stage;
 use crate::model::legend::Entry;
 use crate::model::stated::Stated;
 use crate::model::survey::{Drafted, Survey};
-use crate::parallel::drop_aside;
 use crate::price::avoid::Areas;
 use crate::price::barriers::Barriers;
 use crate::price::ground::Ground;
@@ -56,7 +55,7 @@ impl Import<'_> {
             ways.add_roads(&roads, reader, &self.hints, &tariffs, &areas, &mut report)?;
             private.extend((!is_osm(&roads)).then_some(first..ways.ways.len()));
         }
-        drop_aside(std::mem::take(&mut ways.drawn));
+        ways.settle_roads();
         if ways.lines.is_empty() {
             return Err(report.no_roads(&self.roads[0], findings));
         }

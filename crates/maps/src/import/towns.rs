@@ -105,8 +105,10 @@ impl Import<'_> {
         words: &mut Words,
         reader: Reader,
     ) -> Result<(Vec<Town>, Signs), ImportError> {
-        let mut towns = Sites::read(towns, Form::TOWNS, &self.hints, reader)?;
-        crate::read::exchanges::read_terms(&towns.table, &mut towns.all, false)?;
+        let towns = Sites::read(towns, Form::TOWNS, false, &self.hints, reader)?;
+        if towns.all.is_empty() {
+            return Err(ImportError::in_file(towns.table.file, "there are no towns in it"));
+        }
         towns.require_ids()?;
         let Sites { all, table, doubt_of_axes } = towns;
         refuse_nowhere(&all, &table)?;

@@ -161,6 +161,13 @@ fn storeys(line: &Line) -> impl Iterator<Item = u32> {
     })
 }
 
+pub fn measure(line: &mut [Vertex], positions: &[Position]) {
+    for end in 1..line.len() {
+        let [from, to] = [end - 1, end].map(|index| positions[line[index].place]);
+        line[end].along = line[end - 1].along + earth::metres(from, to);
+    }
+}
+
 fn ends(line: &[Vertex]) -> [Place; 2] {
     [line[0].place, line[line.len() - 1].place]
 }
@@ -212,12 +219,7 @@ impl Meetings {
             }
             this.lines.push(vertices);
         }
-        this.lines.par_iter_mut().for_each(|line| {
-            for end in 1..line.len() {
-                let [from, to] = [end - 1, end].map(|index| this.positions[line[index].place]);
-                line[end].along = line[end - 1].along + earth::metres(from, to);
-            }
-        });
+        this.lines.par_iter_mut().for_each(|line| measure(line, &this.positions));
         this.is_built = lines.iter().map(|line| line.is_built).collect();
         this.cuts = vec![Vec::new(); lines.len()];
         this.cuts_left = FREE_CUTS + points.len() + this.uses.iter().sum::<usize>();

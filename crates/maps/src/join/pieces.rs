@@ -1,7 +1,7 @@
 //! Cuts the lines where they meet.
 
 use super::joined::{Crossings, Joined, Piece, TOUCH_METRES};
-use super::meetings::{Meetings, Vertex};
+use super::meetings::{Meetings, Vertex, measure};
 use crate::earth;
 use rayon::prelude::*;
 
@@ -10,8 +10,12 @@ pub fn cut(meetings: Meetings) -> Joined {
         positions, place_of_point, mut lines, sets, cuts, touches, partings, snaps, misses, ..
     } = meetings;
     lines.par_iter_mut().zip(cuts).for_each(|(line, cuts)| {
-        line.extend(cuts);
-        line.sort_by(|one, other| one.along.total_cmp(&other.along));
+        if !cuts.is_empty() {
+            line.extend(cuts);
+            line.sort_by(|one, other| one.along.total_cmp(&other.along));
+            // A share of a long leg's degrees is not that share of its length.
+            measure(line, &positions);
+        }
     });
     let mut uses = vec![0usize; positions.len()];
     for place in lines.iter().flatten().map(|vertex| vertex.place).chain(place_of_point.iter().copied()) {

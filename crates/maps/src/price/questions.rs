@@ -10,7 +10,7 @@ use super::row::{CROSSES, DROP, EXISTING, Line, Tariff, is_class, is_for, is_imp
 use super::tally::{Met, Tally};
 use super::tariffs::Tariffs;
 use crate::error::quote;
-use crate::read::gis::Fields;
+use crate::read::gis::{Fields, RAILS, WATERS};
 use crate::read::schema::OURS;
 use crate::read::table::yes_or_no;
 use api::AskedRow;
@@ -155,12 +155,36 @@ impl Tariffs {
         let is_foreign = !unnamed.is_empty()
             && !classes.iter().any(|own| OURS.classes.is_road(own))
             && !roads().any(|own| own.by.is_some_and(names_class));
-        (is_reworded || is_foreign).then(|| {
-            format!(
-                "{} is for a class that no road has. Those with no row of their own have {}. Give each class a row, spelt as the \
+        if !is_reworded && !is_foreign {
+            // Where a map has classes of its own, another map may have any.
+            let are_published = classes.iter().all(|own| OURS.classes.is_road(own) || own == EXISTING);
+            return self.doubt_of_special_class(row, &text, lines).filter(|_| are_published);
+        }
+        Some(format!(
+            "{} is for a class that no road has. Those with no row of their own have {}. Give each class a row, spelt as the \
                  map has it, and write `*` for all the rest.",
-                row.words(),
-                crate::error::quote_all(&unnamed)
+            row.words(),
+            crate::error::quote_all(&unnamed)
+        ))
+    }
+
+    /// A class that is no road's anywhere may be another word for drops or for rent, if those have no row.
+    fn doubt_of_special_class(&self, row: &Tariff, class: &str, lines: &[Priced]) -> Option<String> {
+        let kinds = self.kinds.as_deref();
+        let is_known = OURS.classes.is_road(class)
+            || OURS.classes.is_other(class)
+            || OURS.is_unbuilt(class)
+            || [RAILS, WATERS, &fees::CLASSES].iter().any(|all| all.contains(&class));
+        let is_open = |(class, line): &(&str, Line)| {
+            !self.rows.iter().any(|own| own.names(class, kinds))
+                && self.amount(*line, self.row_of(*line)) != row.price
+        };
+        let rented = lines.iter().filter(|own| own.met.is_existing).map(|own| (EXISTING, own.line()));
+        let (meant, _) = [(DROP, Line::Drop(None))].into_iter().chain(rented).find(is_open)?;
+        (!is_known && row.price.is_some() && row.is_for_class()).then(|| {
+            format!(
+                "{} is for a class that no road has, and no row is for `{meant}`. If that is what it means, call it so.",
+                row.words()
             )
         })
     }

@@ -99,7 +99,13 @@ pub fn leave_out_non_premises(
     left.insert("blocks beside their flats".into(), british_shells(table, &gone));
     for (what, mut rows) in left {
         let is_own_word = |row: usize| sites[row].is_source || sites[row].is_required;
-        rows.retain(|&row| !is_own_word(row));
+        let kept = rows.extract_if(.., |&mut row| is_own_word(row));
+        let kept = first_few(kept.map(|row| table.row_name(table.rows[row].number)));
+        if !kept.is_empty() {
+            table.account.warn(format!(
+                "these are exchanges or required, and count though they would be {what}: {kept}"
+            ));
+        }
         for &row in &rows {
             // A forest, or a house that is gone, is in the way of no drop.
             let site = &mut sites[row];

@@ -77,15 +77,13 @@ fn has_origins(table: &Table) -> bool {
 }
 
 /// Gives the exchanges their capacities, and refuses what a plan would not heed. A school's `capacity` is its own affair.
-/// `are_all` exchanges in a file of those.
-pub fn read_terms(table: &Table, sites: &mut [Site], are_all: bool) -> Result<(), ImportError> {
+pub fn read_terms(table: &Table, sites: &mut [Site]) -> Result<(), ImportError> {
     let numbers = table.numbers(CAPACITY);
-    let has_terms =
-        |site: &Site| !site.is_unwanted && (are_all || site.is_source || site.opening_cost.is_some());
+    let has_terms = |site: &Site| !site.is_unwanted && (site.is_source || site.opening_cost.is_some());
     for (row, site) in
         Vec::from_par_iter(table.rows.par_iter().zip(sites).filter(|(_, site)| has_terms(site)))
     {
-        let (is_exchange, cell) = (are_all || site.is_source, table.cell(row, CAPACITY));
+        let (is_exchange, cell) = (site.is_source, table.cell(row, CAPACITY));
         if is_exchange && !is_blank(cell.text) {
             let what = "a whole number of premises, or an empty cell for no limit";
             let count = numbers.read(&cell, what)?.parse().unwrap_or(f64::NAN);

@@ -51,7 +51,7 @@ impl<T: FromStr<Err: ToString>> FromStr for Given<T> {
     }
 }
 
-fn is_called(file: &str, name: &str) -> bool {
+pub(crate) fn is_called(file: &str, name: &str) -> bool {
     !name.is_empty() && std::path::Path::new(file).ends_with(name.trim_start_matches("./"))
 }
 

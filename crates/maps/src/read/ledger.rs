@@ -61,6 +61,11 @@ impl Account<'_> {
         self.ledger.map(|ledger| write(&mut ledger.entries()));
     }
 
+    /// Advice that names a flag of `import`, which no other command has.
+    pub fn advise(self, flag: impl Display, otherwise: impl Display) -> String {
+        if self.ledger.is_some() { flag.to_string() } else { otherwise.to_string() }
+    }
+
     /// For whoever imports it.
     pub fn say(self, words: impl Display) {
         self.enter(|all| all.remarks.insert(format!("{}: {words}.", self.file)));
@@ -157,7 +162,10 @@ impl Ledger {
         };
         Err(ImportError::in_file(
             file,
-            format!("its column {} is computed and not stored; export the layer", quote(name)),
+            format!(
+                "its column {} is computed and not stored, or of a type that is not read; export the layer",
+                quote(name)
+            ),
         ))
     }
 

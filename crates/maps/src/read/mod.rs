@@ -10,6 +10,7 @@ pub mod given;
 pub mod kinds;
 pub mod ledger;
 pub mod place;
+mod records;
 pub mod report;
 pub mod schema;
 pub mod sheet;

@@ -1,6 +1,6 @@
 //! The towns or sites that a plan is for: rows of a sheet, points, or buildings. Each of them is in the plan, served or not.
 
-use super::gis::{Crs, Dataset, Format, Geometry, Purpose, Reader, Shape, Stated, strip_plan};
+use super::gis::{self, Crs, Dataset, Format, Geometry, Purpose, Reader, Shape, strip_plan};
 use super::place::Outline;
 use super::sheet::columns::{
     CAPACITY, Form, ID, LATITUDE, LONGITUDE, NAME, OPENING_COST, PREMISES, PROTECT, REQUIRED, REVENUE, SERVE,
@@ -36,28 +36,39 @@ pub struct Sites<'a> {
 struct Reading<'a> {
     table: &'a Table<'a>,
     form: Form,
-    hints: &'a Hints,
     /// Of a sheet's `x` and `y`.
     system: Option<Crs>,
     is_osm: bool,
     has_sources: bool,
+    are_exchanges: bool,
     revenues: Numbers,
     opening_costs: Numbers,
     premises: Numbers,
     axes: [Numbers; 2],
 }
 
+/// What a row says, where its site does not show that. It counts if another file has the site too.
+#[derive(Clone, Copy)]
+pub struct Stated {
+    pub has_id: bool,
+    /// The first id of a file whose ids only count its rows.
+    pub counts_from: Option<u8>,
+    pub required: Option<bool>,
+    pub protect: Option<bool>,
+}
+
 impl<'a> Sites<'a> {
+    /// There may be none. All `are_exchanges` in a file of those.
     pub fn read(
         dataset: &Dataset<'a>,
         form: Form,
+        are_exchanges: bool,
         hints: &'a Hints,
         reader: Reader<'a>,
     ) -> Result<Self, ImportError> {
-        let (mut table, plural, budget) =
-            (Table::read(dataset, form, Purpose::Sites, hints, reader)?, form.name, reader.budget);
+        let (mut table, budget) = (Table::read(dataset, form, Purpose::Sites, hints, reader)?, reader.budget);
         if table.rows.is_empty() {
-            return Err(ImportError::in_file(table.file, format!("there are no {plural} in it")));
+            return Ok(Self { all: Vec::new(), table, doubt_of_axes: None });
         }
         [REVENUE, OPENING_COST, PREMISES, SERVE, REQUIRED, PROTECT]
             .into_iter()
@@ -68,15 +79,15 @@ impl<'a> Sites<'a> {
         budget.spend(table.rows.len().saturating_mul(BYTES_PER_ROW + 8 * letters))?;
         let is_osm = Format::of(dataset.file.bytes) == Some(Format::Osm);
         let (revenues, axes) = (table.numbers(REVENUE), [X, Y].map(|axis| table.numbers(axis)));
-        let has_sources = !hints.columns.denies(form, SOURCE)
-            && (hints.columns.of(form, SOURCE).is_some() || exchanges::are_marked(&table, is_osm)?);
+        let has_sources = !table.renames.denies(form, SOURCE)
+            && (table.renames.of(form, SOURCE).is_some() || exchanges::are_marked(&table, is_osm)?);
         let reading = Reading {
             table: &table,
             form,
-            hints,
             system: system(&table, hints)?,
             is_osm,
             has_sources,
+            are_exchanges,
             revenues,
             opening_costs: table.numbers(OPENING_COST),
             premises: table.numbers(PREMISES),
@@ -90,11 +101,25 @@ impl<'a> Sites<'a> {
             ));
         }
         require_serve(&table, &all)?;
-        let Standing { left, headings } = Standing::of(&table, is_osm, hints, budget)?;
-        addresses::leave_out_non_premises(&table, &hints.columns, left, &mut all)?;
+        let Standing { left, headings } = Standing::of(&table, is_osm, are_exchanges, hints, budget)?;
+        addresses::leave_out_non_premises(&table, &table.renames, left, &mut all)?;
         let read = headings.iter().map(String::as_str).chain(addresses::read_columns(&table).iter().copied());
         table.say_unread(&Vec::from_iter(read));
+        exchanges::read_terms(&table, &mut all)?;
         Ok(Self { all, table, doubt_of_axes })
+    }
+
+    /// Of each.
+    pub fn stated(&self) -> Vec<Stated> {
+        let Self { all, table, .. } = self;
+        let counts =
+            |&first: &u8| all.iter().zip(usize::from(first)..).all(|(site, row)| site.id.parse() == Ok(row));
+        let counts_from = [0, 1].into_iter().find(counts);
+        let stated = |row| {
+            let [required, protect] = [REQUIRED, PROTECT].map(|own| yes_or_no(table.cell(row, own).text));
+            Stated { has_id: !table.is_numbered(row, ID), counts_from, required, protect }
+        };
+        table.rows.par_iter().map(stated).collect()
     }
 
     /// For when other files name them by their ids.
@@ -139,7 +164,9 @@ impl Reading<'_> {
         let french = || addresses::french_name(&fields);
         let name = text(NAME).or_else(address).or_else(french).unwrap_or_else(|| id.clone());
         strip_plan(&mut fields);
-        let is_source = self.has_sources && self.is_exchange(&cell(SOURCE))?;
+        let is_wanted = cell(SERVE).flag()? != Some(false);
+        let is_source =
+            (self.are_exchanges && is_wanted) || (self.has_sources && self.is_exchange(&cell(SOURCE))?);
         for &column in self
             .form
             .columns
@@ -147,9 +174,9 @@ impl Reading<'_> {
             .filter(|&&own| own != CAPACITY && (own != SOURCE || (self.has_sources && !self.is_osm)))
         {
             let (name, heading) = (column[0], self.table.heading(column));
-            let is_named = self.hints.columns.of(self.form, column).is_some();
+            let is_named = self.table.renames.of(self.form, column).is_some();
             let is_place = [LATITUDE, LONGITUDE, X, Y].contains(&column);
-            if is_named && !self.hints.columns.names(name) {
+            if is_named && !self.table.renames.names(name) {
                 fields.set(&format!("own_{name}"), fields.text(&[name]));
             }
             // What an address file calls these stays, so that a plan can be joined to that file.
@@ -164,7 +191,7 @@ impl Reading<'_> {
             usual.iter().copied().chain(read).for_each(|name| fields.remove(name));
         }
         let is_required = cell(REQUIRED).flag()? == Some(true);
-        if is_required && cell(SERVE).flag()? == Some(false) {
+        if is_required && !is_wanted {
             return Err(cell(REQUIRED).fault("it is required, but its `serve` is 0"));
         }
         Ok(Site {
@@ -174,7 +201,7 @@ impl Reading<'_> {
             at: self.place(row)?,
             is_building: row.geometry.as_ref().is_some_and(|geometry| geometry.shape == Shape::Area),
             outline: row.geometry.as_ref().map(outline).unwrap_or_default(),
-            is_unwanted: cell(SERVE).flag()? == Some(false) && !is_source,
+            is_unwanted: !is_wanted && !is_source,
             is_source,
             is_required,
             is_protected: cell(PROTECT).flag()? == Some(true),
@@ -195,7 +222,7 @@ impl Reading<'_> {
 
     /// A column that the user names holds nothing else.
     fn is_exchange(&self, cell: &Cell) -> Result<bool, ImportError> {
-        let is_strict = self.hints.columns.of(self.form, SOURCE).is_some() && !is_blank(cell.text);
+        let is_strict = self.table.renames.of(self.form, SOURCE).is_some() && !is_blank(cell.text);
         Ok(if is_strict { cell.flag()? } else { yes_or_no(cell.text) } == Some(true))
     }
 
@@ -258,7 +285,7 @@ impl Reading<'_> {
     /// An `easting`, or a column that the user has named, leaves none. Nor do roads.
     fn doubt_of_axes(&self) -> Option<ImportError> {
         let (table, crs) = (self.table, self.system.as_ref().filter(|_| self.form.name == Form::TOWNS.name)?);
-        let is_named = [X, Y].iter().any(|axis| self.hints.columns.of(self.form, axis).is_some());
+        let is_named = [X, Y].iter().any(|axis| self.table.renames.of(self.form, axis).is_some());
         let (x, y) = (table.heading(X).filter(|own| own.starts_with(X[0]) && !is_named)?, table.heading(Y)?);
         let rows = table.rows.iter().step_by(table.rows.len().div_ceil(SAMPLE_ROWS));
         let place = |row| self.coordinates(crs, [&table.cell(row, X), &table.cell(row, Y)]).ok();
@@ -278,7 +305,7 @@ impl Reading<'_> {
 
 /// `lat` and `lon` are in WGS 84, unless the user says otherwise of this very file.
 fn system(table: &Table, hints: &Hints) -> Result<Option<Crs>, ImportError> {
-    let stated = if table.has(X) { Stated::Nothing } else { Stated::Always84 };
+    let stated = if table.has(X) { gis::Stated::Nothing } else { gis::Stated::Always84 };
     let place =
         |row| [X, Y].map(|axis| table.cell(row, axis).text.replace(',', ".").parse().unwrap_or(f64::NAN));
     let places = table.rows.iter().filter(|_| table.has(X)).map(place);

@@ -2,6 +2,7 @@
 
 use super::gis::{Purpose, is_of_plan};
 use super::kinds::{Setting, Sieve, Status};
+use super::records::OF_TAGS;
 use super::schema::{OURS, Schema, has_heading};
 use super::sheet::columns::SERVE;
 use super::table::{Hints, Row, Table};
@@ -19,11 +20,18 @@ pub struct Standing {
 
 impl Standing {
     /// A sheet in no known schema is the planner's own list but for its `status`, and an `.osm.pbf` gives only its buildings.
-    pub fn of(table: &Table, is_osm: bool, hints: &Hints, budget: &Budget) -> Result<Self, ImportError> {
+    pub fn of(
+        table: &Table,
+        is_osm: bool,
+        are_exchanges: bool,
+        hints: &Hints,
+        budget: &Budget,
+    ) -> Result<Self, ImportError> {
         let headings = Vec::from_iter(table.all_headings());
         let may_be_published = || Schema::of(Purpose::Sites, &headings, |_, _| true).is_some();
         let is_answered = hints.serve.iter().any(|own| own.contains('='));
-        let has_status = headings.iter().any(|own| has_heading(&OURS.headings.status, own));
+        let has_status =
+            headings.iter().any(|own| has_heading(&OURS.headings.status, own) || OF_TAGS.contains(own));
         if !is_answered && is_osm {
             let is_gone =
                 |row: &Row| table.fields(row).text(&["building"]).is_some_and(|own| OURS.is_gone(&own));
@@ -40,7 +48,7 @@ impl Standing {
         let is_bound = |heading: &str, _: &str| table.binds(heading);
         let setting = Setting {
             is_own_list: table.is_sheet() || is_osm,
-            is_chosen: table.heading(SERVE) == Some(SERVE[0]),
+            is_chosen: are_exchanges || table.heading(SERVE) == Some(SERVE[0]),
             ..Setting::new(Purpose::Sites, hints, table.account, &is_bound)
         };
         let fields = |row: &Row| Some(table.fields(row)).filter(|own| !is_of_plan(own));

@@ -2,7 +2,7 @@
 //! share a position then meet only if those agree.
 
 use crate::earth::{self, Position};
-use crate::hashing::{HashMap, Hasher};
+use crate::hashing::{HashMap, HashSet, Hasher};
 use crate::join::Line;
 use crate::read::gis::Fields;
 use crate::read::schema::{OURS, is_heading};
@@ -37,35 +37,84 @@ impl Ends {
             Some((ends[end], without_zero(&text).unwrap_or(&text).to_owned()))
         })
     }
+}
 
-    /// Gives the lines' ends their storeys. `marks` has each end that says something: its line, which end, and what.
-    pub fn part(&self, lines: &mut [Line], marks: Vec<(usize, usize, String)>) {
-        let place = |lines: &[Line], line: usize, end: usize| {
-            let positions = &lines[line].positions;
-            earth::key(positions[end * (positions.len() - 1)])
-        };
-        let (mut at_place, mut place_of) = (HashMap::<_, Vec<_>>::default(), HashMap::default());
-        for mark @ (line, end, text) in &marks {
-            let at = place(lines, *line, *end);
-            at_place.entry(at).or_default().push(mark);
-            place_of
-                .entry(&**text)
-                .and_modify(|own: &mut Option<_>| *own = own.filter(|own| *own == at))
-                .or_insert(Some(at));
+/// An end that says something.
+pub struct Mark {
+    pub file: usize,
+    pub line: usize,
+    /// 0 for its first, and 1 for its last.
+    pub end: usize,
+    pub text: String,
+}
+
+/// Of all files, since a flyover may lie in two.
+#[derive(Default)]
+pub struct Marked {
+    levels: Vec<Mark>,
+    nodes: Vec<Mark>,
+}
+
+impl Mark {
+    fn place(&self, lines: &[Line]) -> [u64; 2] {
+        let positions = &lines[self.line].positions;
+        earth::key(positions[self.end * (positions.len() - 1)])
+    }
+}
+
+impl Marked {
+    pub fn add(&mut self, ends: &Ends, mark: Mark) {
+        if let Ends::Levels(_) = ends { &mut self.levels } else { &mut self.nodes }.push(mark);
+    }
+
+    /// Gives the lines' ends their storeys.
+    pub fn part(&self, lines: &mut [Line]) {
+        match have_one_numbering(&self.nodes, lines) {
+            true => part(&self.nodes, false, lines),
+            false => {
+                self.nodes.chunk_by(|one, next| one.file == next.file).for_each(|own| part(own, false, lines))
+            }
         }
-        for ends in at_place.into_values().filter(|ends| ends.iter().any(|own| own.2 != ends[0].2)) {
-            let mut groups = IndexMap::<_, Vec<_>, Hasher>::default();
-            ends.iter().for_each(|(line, end, text)| groups.entry(&**text).or_default().push((*line, *end)));
-            let is_sure = |(text, group): (&&str, &Vec<_>)| match self {
-                Self::Levels(_) => text.parse().is_ok_and(|level| LEVELS.contains(&level)),
-                // Some programs draw a line against its direction, and two tiles number the node on their border apart.
-                Self::Nodes(_) => place_of[text].is_some() && group.len() > 1,
-            };
-            if groups.iter().all(is_sure) {
-                groups.sort_by_key(|text, _| *text != "0");
-                for (storey, group) in groups.into_values().enumerate() {
-                    group.into_iter().for_each(|(line, end)| lines[line].storeys[end] = storey as u32 + 1);
-                }
+        part(&self.levels, true, lines);
+    }
+}
+
+/// Tiles that each number their own nodes use a number again at another place, more often than at the same.
+fn have_one_numbering(nodes: &[Mark], lines: &[Line]) -> bool {
+    let (mut firsts, mut balance) = (HashMap::default(), 0i64);
+    for mark in nodes.iter().take_while(|_| nodes[0].file != nodes[nodes.len() - 1].file) {
+        let first: &Mark = firsts.entry(&*mark.text).or_insert(mark);
+        if first.file != mark.file {
+            balance += if first.place(lines) == mark.place(lines) { 1 } else { -1 };
+        }
+    }
+    balance >= 0
+}
+
+fn part(marks: &[Mark], are_levels: bool, lines: &mut [Line]) {
+    let (mut at_place, mut place_of) = (HashMap::<_, Vec<&Mark>>::default(), HashMap::default());
+    let mut seen = HashSet::default();
+    // A road that two files have counts once.
+    for mark in marks.iter().filter(|own| seen.insert((own.line, own.end))) {
+        let at = mark.place(lines);
+        at_place.entry(at).or_default().push(mark);
+        place_of
+            .entry(&*mark.text)
+            .and_modify(|own: &mut Option<_>| *own = own.filter(|own| *own == at))
+            .or_insert(Some(at));
+    }
+    for ends in at_place.into_values().filter(|ends| ends.iter().any(|own| own.text != ends[0].text)) {
+        let mut groups = IndexMap::<_, Vec<_>, Hasher>::default();
+        ends.iter().for_each(|own| groups.entry(&*own.text).or_default().push(own));
+        let is_sure = |(text, group): (&&str, &Vec<_>)| match are_levels {
+            true => text.parse().is_ok_and(|level| LEVELS.contains(&level)),
+            // Some programs draw a line against its direction, and two tiles number the node on their border apart.
+            false => place_of[text].is_some() && group.len() > 1,
+        };
+        if groups.iter().all(is_sure) {
+            groups.sort_by_key(|text, _| *text != "0");
+            for (storey, group) in groups.into_values().enumerate() {
+                group.into_iter().for_each(|own| lines[own.line].storeys[own.end] = storey as u32 + 1);
             }
         }
     }

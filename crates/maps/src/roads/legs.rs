@@ -87,11 +87,33 @@ impl Legs {
 
     pub fn spot(&self, leg: usize, share: f64, pieces: &[Piece]) -> Spot {
         let leg = &self.all[leg];
-        let (strides, metres) = (&self.strides[leg.strides.clone()], share * leg.metres);
+        let (strides, at) = (&self.strides[leg.strides.clone()], earth::between(leg.ends, share));
+        let metres = if leg.is_skewed() && 0.0 < share && share < 1.0 {
+            let (start, afar) = (|own: &Stride| own.ends(pieces)[0].0, earth::metres(leg.ends[0], at));
+            let passed =
+                strides[1..].partition_point(|own| earth::metres(leg.ends[0], start(&own.0)) <= afar);
+            (strides[passed].1 + earth::metres(start(&strides[passed].0), at)).min(leg.metres)
+        } else {
+            share * leg.metres
+        };
         let (stride, start) = strides[strides[1..].partition_point(|&(_, start)| start <= metres)];
         let [(_, from), (_, to)] = stride.ends(pieces);
         let along = (from + (metres - start).copysign(to - from)).max(0.0);
-        Spot { piece: stride.piece, along, at: earth::to_centimetres(earth::between(leg.ends, share)) }
+        Spot { piece: stride.piece, along, at: earth::to_centimetres(at) }
+    }
+}
+
+impl Leg {
+    /// Whether a share of its degrees is measurably not that share of its length. Degrees of longitude shrink towards the
+    /// poles, and those of latitude grow by a hundredth for each radian.
+    fn is_skewed(&self) -> bool {
+        const LEAST_METRES: f64 = 200.0;
+        self.metres > LEAST_METRES && {
+            let [from, to] = self.ends.map(|at| at[1].to_radians());
+            let (rise, slope) = ((to - from).abs(), from.abs().max(to.abs()).tan());
+            let north = rise.to_degrees() * earth::metres_per_degree(self.ends[0])[1] / self.metres;
+            self.metres * rise * (slope * (1.0 - north * north).max(0.0) + 0.015) / 8.0 > SAME_METRES
+        }
     }
 }
 

@@ -5,6 +5,9 @@ use crate::earth::{self, Position};
 /// A cut this near an end is that end, and a position this near a straight line is on it.
 pub const SAME_METRES: f64 = 0.02;
 
+/// The parts of a stride that is no longer add up to its length, within a millimetre short of the Arctic.
+const LONGEST_STRIDE_METRES: f64 = 5000.0;
+
 /// The part of a way between two nodes.
 pub struct Piece {
     pub way: usize,
@@ -49,6 +52,21 @@ impl Piece {
             cluster: 0,
             is_used: true,
         }
+    }
+
+    /// A stride is straight in degrees, and measured as the crow flies. So the parts of a long one would be longer than it is.
+    #[must_use]
+    pub fn in_short_strides(self, nodes: &[Position]) -> Self {
+        if self.metres() <= LONGEST_STRIDE_METRES {
+            return self;
+        }
+        let bends = self.polyline.windows(2).flat_map(|own| {
+            let count = ((own[1].1 - own[0].1) / LONGEST_STRIDE_METRES).ceil();
+            let within =
+                move |step| earth::to_centimetres(earth::between([own[0].0, own[1].0], step as f64 / count));
+            [own[0].0].into_iter().chain((1..count as usize).map(within))
+        });
+        Self::new(self.way, self.ends, bends.skip(1), nodes)
     }
 
     pub fn metres(&self) -> f64 {

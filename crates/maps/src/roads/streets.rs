@@ -95,7 +95,7 @@ impl Streets {
         budget.spend(BYTES_PER_FINDING * (joined.touches.len() + joined.crossings.found.len()))?;
         let nodes = std::mem::take(&mut joined.nodes);
         let piece = |join::Piece { line, ends, bends, .. }| {
-            Piece::new(way_of_line[line], ends, bends.into_iter(), &nodes)
+            Piece::new(way_of_line[line], ends, bends.into_iter(), &nodes).in_short_strides(&nodes)
         };
         // A street that is drawn twice, and cut in other places each time, has a node at each position.
         let mut drawn = HashSet::default();

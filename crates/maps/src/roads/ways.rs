@@ -1,10 +1,10 @@
 //! Roads and existing cables, priced and ready to be joined.
 
-use super::junctions::Ends;
+use super::junctions::{Ends, Mark, Marked, Marks};
 use super::lines::{Road, Sorted, Sorter, unnamed};
 use crate::earth::{self, Position};
 use crate::error::{first_few, quote};
-use crate::hashing::{HashSet, Hasher};
+use crate::hashing::{HashMap, HashSet, Hasher};
 use crate::join::Line;
 use crate::parallel::{drop_aside, in_order};
 use crate::price::avoid::Areas;
@@ -24,6 +24,7 @@ use crate::read::tags::level::Level;
 use crate::read::tags::{self, CLASS};
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
+use std::collections::hash_map::Entry;
 
 /// For a line that an area has cut off.
 const BYTES_PER_RUN: usize = 1400;
@@ -62,8 +63,11 @@ pub struct Ways {
     pub closed: Vec<Barrier>,
     /// The rivers and railways among the lines of a layer.
     pub barriers: Vec<(Geometry, Feature)>,
-    /// The course, class, level and price of each road so far.
-    pub drawn: HashSet<(Vec<[u64; 2]>, String, Level, u64)>,
+    /// By the course, class, level and price of each road so far, its way.
+    drawn: HashMap<(Vec<[u64; 2]>, String, Level, u64), usize>,
+    marked: Marked,
+    /// How many files of roads have been added.
+    files: usize,
 }
 
 impl Ways {
@@ -96,7 +100,6 @@ impl Ways {
         let (tagged, ends) =
             (sieve.published().filter(|own| own.1.has_tags()).collect(), Ends::of(&sieve.headings));
         let sorter = &Sorter { is_osm, has_highways, tariffs, sieve, asked: dataset.layer, tagged, ends };
-        let mut marked = Vec::new();
         let sort = |feature, budget: &Budget| sorter.sort(feature, budget);
         reader.budget.pipe(&layer.features, sort, |_, Sorted { name, roads, barriers, report: own }| {
             self.barriers.extend(barriers);
@@ -127,7 +130,19 @@ impl Ways {
                 let (mut parts, mut polylines, mut inside) =
                     (tidy(geometry.parts, &name, report), Vec::new(), None);
                 // Some layers have a street once for each direction of its traffic, and files overlap. It is still one road.
-                parts.retain(|part| self.drawn.insert((course(part), class.clone(), level, price.to_bits())));
+                let mut way = self.ways.len();
+                parts.retain(|part| {
+                    match self.drawn.entry((course(part), class.clone(), level, price.to_bits())) {
+                        Entry::Vacant(place) => {
+                            place.insert(self.ways.len());
+                            true
+                        }
+                        Entry::Occupied(earlier) => {
+                            way = if *earlier.get() < first { *earlier.get() } else { way };
+                            false
+                        }
+                    }
+                });
                 for polyline in &parts {
                     let (runs, at) = areas.clip(polyline.clone())?;
                     reader.budget.spend(BYTES_PER_RUN * runs.len().saturating_sub(1))?;
@@ -141,25 +156,16 @@ impl Ways {
                 }
                 // The whole road shows where it passes another level, so what is left of it must not count again.
                 let is_junction = |at: &Position| inside.is_some() || is_junction(at);
-                let (name, first) = (name.clone(), self.lines.len());
                 self.add(
-                    Way { name, role: Role::Road, class, price, level, attributes },
+                    Way { name: name.clone(), role: Role::Road, class, price, level, attributes },
                     polylines,
                     is_junction,
                 );
-                // An area to avoid may have cut an end off.
-                let ends = [(first, 0), (self.lines.len().saturating_sub(1), 1)];
-                for ((line, end), mark) in ends.into_iter().zip(marks).filter(|_| first < self.lines.len()) {
-                    let positions = &self.lines[line].positions;
-                    let mark = mark.filter(|(at, _)| *at == positions[end * (positions.len() - 1)]);
-                    marked.extend(mark.map(|(_, text)| (line, end, text)));
-                }
+                sorter.ends.iter().zip([marks]).for_each(|(ends, marks)| self.mark(way, ends, marks));
             }
             Ok(())
         })?;
-        if let Some(ends) = &sorter.ends {
-            ends.part(&mut self.lines, marked);
-        }
+        self.files += 1;
         if layer.features.is_empty() {
             account.warn("it has no roads");
         }
@@ -173,6 +179,30 @@ impl Ways {
             account.say(format!("its roads have the classes {classes}"));
         }
         Ok(())
+    }
+
+    /// An earlier file may have drawn the way from its other end, and an area to avoid may have cut an end off.
+    fn mark(&mut self, way: usize, ends: &Ends, marks: Marks) {
+        let [first, after] = [way, way + 1].map(|way| self.way_of_line.partition_point(|&own| own < way));
+        for (end, (at, text)) in (0..).zip(marks).filter_map(|(end, own)| Some((end, own?))) {
+            let own = [end, 1 - end]
+                .into_iter()
+                .filter(|_| first < after)
+                .map(|end| ([first, after - 1][end], end));
+            let mut own = own.filter(|&(line, end)| {
+                let positions = &self.lines[line].positions;
+                positions[end * (positions.len() - 1)] == at
+            });
+            if let Some((line, end)) = own.next() {
+                self.marked.add(ends, Mark { file: self.files, line, end, text });
+            }
+        }
+    }
+
+    /// Once the last file of roads has been added.
+    pub fn settle_roads(&mut self) {
+        self.marked.part(&mut self.lines);
+        drop_aside((std::mem::take(&mut self.drawn), std::mem::take(&mut self.marked)));
     }
 
     /// It needs no digging, so it may run through an area to avoid.

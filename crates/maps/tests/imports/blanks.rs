@@ -19,20 +19,20 @@ fn priced(zone: &str, rows: &str) -> Town {
 #[test]
 fn a_programs_blank_in_a_tariff_matches_anything() {
     for blank in ["NA", "NULL", "\\N", "-", "<Null>", "—", "--"] {
-        priced("1.10", &format!("lane,7,9\ntrack,{blank},2")).plan().assert_costs(200.0);
+        priced("1.10", &format!("path,7,9\ntrack,{blank},2")).plan().assert_costs(200.0);
     }
     for rows in [
-        "lane,SA,9\ntrack,NA,2\ndrop,NA,1",
-        "lane,SA,9\ntrack,NA,2\nNA,NA,5",
-        "lane,SA,9\ntrack,None,2\ndrop,None,1",
-        "lane,NO,9\ntrack,NA,2",
-        "lane,SA,9\ntrack,NULL,2",
-        "lane,,9\ntrack,,2\nconnection,NA,0",
+        "path,SA,9\ntrack,NA,2\ndrop,NA,1",
+        "path,SA,9\ntrack,NA,2\nNA,NA,5",
+        "path,SA,9\ntrack,None,2\ndrop,None,1",
+        "path,NO,9\ntrack,NA,2",
+        "path,SA,9\ntrack,NULL,2",
+        "path,,9\ntrack,,2\nconnection,NA,0",
     ] {
         priced("1.10", rows).plan().assert_costs(200.0);
     }
     for value in ["none", "NAT"] {
-        priced("1.10", &format!("lane,7,9\ntrack,{value},2")).whole().plan().assert_costs(900.0);
+        priced("1.10", &format!("path,7,9\ntrack,{value},2")).whole().plan().assert_costs(900.0);
     }
 }
 
@@ -40,10 +40,10 @@ fn a_programs_blank_in_a_tariff_matches_anything() {
 fn a_word_with_two_readings_is_refused_where_they_differ() {
     for rows in [
         "track,NA,2\n*,*,9",
-        "track,NA,2\nlane,,9",
+        "track,NA,2\npath,,9",
         "track,—,2\n*,*,9",
-        "track,None,2\nlane,7,9",
-        "track,any,2\nlane,7,9\ndrop,any,1",
+        "track,None,2\npath,7,9",
+        "track,any,2\npath,7,9\ndrop,any,1",
         "*,NA,2\n*,EMEA,9\n*,APAC,5",
         "*,NA,2\n*,SA,9",
         "*,NA,never\n*,SA,9",
@@ -68,18 +68,18 @@ fn on_gravel(rows: &str) -> Town {
 
 #[test]
 fn na_is_no_surface() {
-    on_gravel("track,NA,2\nlane,Asphalt,9").plan().assert_costs(200.0);
+    on_gravel("track,NA,2\npath,Asphalt,9").plan().assert_costs(200.0);
 }
 
 #[test]
 fn a_word_for_anything_turns_no_row_off() {
-    for rows in ["track,any,2\n*,*,9", "track,All,2\nlane,sett,9", "any,gravel,2\n*,*,9"] {
+    for rows in ["track,any,2\n*,*,9", "track,All,2\npath,sett,9", "any,gravel,2\n*,*,9"] {
         on_gravel(rows).plan().assert_costs(200.0);
     }
     assert!(on_gravel("track,any,never\n*,*,9").fault().contains("forbid"));
     for rows in [
         "track,sett,5\ntrack,other,2\n*,*,9",
-        "track,mind,2\nlane,sett,9\nmind,mind,5",
+        "track,mind,2\npath,sett,9\nmind,mind,5",
         "track,alle,2\nalle,alle,9",
     ] {
         assert_refused(on_gravel(rows), EITHER);
@@ -99,14 +99,14 @@ fn a_list_or_a_phrase_turns_no_row_off() {
     ] {
         assert_refused(on_gravel(format!("{rows}\n*,*,9").leak()), EITHER);
     }
-    for rows in ["track,any surface,2\n*,*,9", "track,%,2\n*,*,9", "lane,*,9\nAll other roads,*,2"] {
+    for rows in ["track,any surface,2\n*,*,9", "track,%,2\n*,*,9", "path,*,9\nAll other roads,*,2"] {
         assert_refused(on_gravel(rows), EITHER);
     }
 }
 
 #[test]
 fn a_list_is_a_value_where_a_road_has_it_or_no_price_depends_on_it() {
-    for rows in ["lane;path,*,2\n*,*,9", "track,gravel;dirt,2\ntrack,gravel,9", "track;path,*,9\n*,*,9"] {
+    for rows in ["path;path,*,2\n*,*,9", "track,gravel;dirt,2\ntrack,gravel,9", "track;path,*,9\n*,*,9"] {
         on_gravel(rows).whole().plan().assert_costs(900.0);
     }
     priced("CE;NW", "track,CE;NW,2\n*,*,9").plan().assert_costs(200.0);
@@ -121,7 +121,7 @@ fn drops_and_fees_may_be_in_the_plural() {
     };
     let cost = |class: &str| town(format!("class,price\n{class},7\n*,1")).plan().cost;
     for (written, class) in [("drops", "drop"), ("connections", "connection"), ("premises", "premise")] {
-        assert!(cost(written) == cost(class) && cost(class) > cost("lane"), "{written}");
+        assert!(cost(written) == cost(class) && cost(class) > cost("path"), "{written}");
     }
     assert_refused(town("class,price\nDrop cable,7\n*,1".into()), EITHER);
     assert_refused(town("drops,7\n\nclass,price\n*,1".into()), "row 1 reads like");
@@ -154,7 +154,7 @@ fn na_among_provinces_is_a_province() {
         ("SA", "*,NA,never\n*,SA,9\ndrop,*,1", 900.0),
         ("CE", "*,NA,2\n*,SA,5\n*,*,9", 900.0),
         ("CE", "track,NA,2\ntrack,*,9", 900.0),
-        ("CE", "lane,NA,2\n*,*,9", 900.0),
+        ("CE", "path,NA,2\n*,*,9", 900.0),
     ] {
         priced(zone, rows).whole().plan().assert_costs(cost);
     }
@@ -171,7 +171,7 @@ fn a_sheet_with_some_blanks_respelt_costs_the_same_or_is_refused() {
     for _ in 0..200 {
         let blank = *["NA", "NULL", "None", "-", "—", "n/a", "\\N"].choose(&mut random).unwrap();
         let mut keys =
-            ["track", "lane", ""].map(|class| ["EMEA", "APAC", ""].map(|zone| [class, zone])).concat();
+            ["track", "path", ""].map(|class| ["EMEA", "APAC", ""].map(|zone| [class, zone])).concat();
         keys.shuffle(&mut random);
         let spellings = *[[blank, blank], [blank, "*"], [blank, ""]].choose(&mut random).unwrap();
         let [clean, respelt] = [["", ""], spellings].map(|spellings| {

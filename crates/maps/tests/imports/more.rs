@@ -17,7 +17,7 @@ fn town(roads: &[(&str, &[Metres])], places: &[Metres], cables: &[&[Metres]]) ->
         existing: Some(lines(cables)),
         tariffs: Some("class,price\ndear,100\n*,1"),
         rules: Rules { drops: 1, ..Rules::default() },
-        ..Town::default().all_roads()
+        ..Town::default().whole()
     }
 }
 

@@ -116,7 +116,7 @@ fn an_answer_is_for_its_own_layer_and_frees_nothing_that_is_plainly_not_there() 
 
 #[test]
 fn a_planners_own_list_is_taken_row_for_row() {
-    let sheet = town("lat,lon,status,tila\n48,9,signed,1\n48,9.00134,called,4\n");
+    let sheet = town("lat,lon,sale,tila\n48,9,signed,1\n48,9.00134,called,4\n");
     sheet.plan().assert_costs(100.0);
     answered(sheet, &["serve tila=1"]).plan().assert_costs(0.0);
     homes(json!({"tila": 1, "serve": 1}), json!({"tila": 4, "serve": 1})).plan().assert_costs(100.0);

@@ -66,7 +66,7 @@ fn no_row_of_the_table_passes_for_a_title() {
 
 #[test]
 fn a_cell_that_is_filled_up_with_nuls_is_the_same_cell() {
-    Town { tariffs: Some("class,price\nlane,9\n*\0\0,2\0\n"), ..block() }.plan().assert_costs(200.0);
+    Town { tariffs: Some("class,price\npath,9\n*\0\0,2\0\n"), ..block() }.plan().assert_costs(200.0);
 }
 
 #[test]

@@ -161,11 +161,9 @@ fn a_few_origins_in_an_export_of_openstreetmap_need_no_flag() {
 
 #[test]
 fn a_sheet_of_an_unknown_register_says_that_every_row_counts() {
-    for heading in ["tila", "status"] {
-        let own = town(format!("lat,lon,{heading}\n48,9,valmis\n48,9.001,purettu\n"));
-        assert!(own.said().contains("taken row for row"), "{}", own.said());
-        assert_eq!(column(&own, "served"), json!([true, true]));
-    }
+    let own = town("lat,lon,tila\n48,9,valmis\n48,9.001,purettu\n");
+    assert!(own.said().contains("taken row for row"), "{}", own.said());
+    assert_eq!(column(&own, "served"), json!([true, true]));
 }
 
 #[test]

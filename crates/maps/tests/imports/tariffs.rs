@@ -144,7 +144,7 @@ fn the_budget_is_asked_at_every_row() {
         looks.update(|looks| looks + 1);
         true
     };
-    town.import(&Budget::new(&grant)).unwrap();
+    town.whole().import(&Budget::new(&grant)).unwrap();
     assert!(looks.get() > 999);
 }
 

@@ -14,6 +14,10 @@ const LANGUAGE_AT: usize = 29;
 const END_OF_COLUMNS: u8 = b'\r';
 const DELETED: u8 = b'*';
 
+/// The extension of a file beside our own tables, with the whole heading of each that was cut.
+pub const HEADINGS: &str = "headings";
+pub type Headings = std::collections::BTreeMap<String, String>;
+
 pub struct Dbf<'a> {
     /// Those that were deleted too.
     rows: ChunksExact<'a, u8>,
@@ -46,6 +50,12 @@ impl<'a> Dbf<'a> {
         let (code_page, is_guessed) = CodePage::of(cpg, head[LANGUAGE_AT], is_utf_8)?;
         let columns = columns.into_iter().map(|(name, kind, bytes)| (code_page.decode(name), kind, bytes));
         Ok(Self { rows, columns: columns.collect(), code_page, is_guessed })
+    }
+
+    pub fn restore(&mut self, headings: &Headings) {
+        for (name, ..) in &mut self.columns {
+            *name = headings.get(name).unwrap_or(name).clone();
+        }
     }
 
     /// With those that were deleted.

@@ -3,6 +3,7 @@
 use super::attributes::is_same_word;
 use super::crs::{self, Crs};
 use super::dataset::{Fault, Feature};
+use super::edges::{Edges, Placer};
 use super::exports;
 use super::purpose::Purpose;
 use super::system::Stated;
@@ -18,6 +19,8 @@ use std::cell::OnceCell;
 pub const BYTES_PER_FEATURE: usize = 600;
 const BYTES_PER_POSITION: usize = 400;
 const BYTES_PER_LETTER: usize = 4;
+/// A few bytes of a long leg make many vertices. Beyond this many, and one for each that is given, they would outgrow their file.
+const FREE_VERTICES: usize = 2_000_000;
 
 /// What a format's reader fills.
 pub struct Found<'a> {
@@ -30,6 +33,7 @@ pub struct Found<'a> {
     /// All that the file has.
     pub(super) layers: Vec<String>,
     pub(super) stated: Stated,
+    pub(super) edges: Edges,
     pub(super) features: Vec<Feature>,
     pub(super) twins: Vec<Position>,
 }
@@ -83,17 +87,25 @@ impl Found<'_> {
     pub(super) fn place(&mut self, given: Option<&Given<Crs>>) -> Result<(), Fault> {
         let geometries = self.features.iter().flat_map(|feature| feature.geometry.iter().flatten());
         let positions = geometries.flat_map(|geometry| geometry.parts.iter().flatten().copied());
+        let spare = FREE_VERTICES + positions.clone().count();
         let system =
             std::mem::replace(&mut self.stated, Stated::Nothing).resolve(given, positions, self.account)?;
+        let mut placer = Placer { system: system.as_ref(), edges: self.edges, spare };
         for feature in &mut self.features {
             let Ok(Some(geometry)) = &mut feature.geometry else { continue };
             geometry.parts.retain(|part| !part.is_empty());
-            let to_degrees =
-                |at: &mut Position| crs::degrees(system.as_ref(), *at).map(|degrees| *at = degrees);
-            match geometry.parts.iter_mut().flatten().try_for_each(to_degrees) {
+            let spare = placer.spare;
+            match placer.place(geometry) {
                 Ok(()) if geometry.parts.is_empty() => feature.geometry = Ok(None),
                 Ok(()) => {}
                 Err(fault) => feature.geometry = Err(fault),
+            }
+            if placer.spare == 0 {
+                Err(
+                    "it has too many long straights to follow each in its coordinate system; save it in WGS 84",
+                )?;
+            } else if placer.spare < spare {
+                self.budget.spend(BYTES_PER_POSITION * (spare - placer.spare))?;
             }
         }
         Ok(())

@@ -120,7 +120,8 @@ fn own_system(feature: &str) -> Option<String> {
 /// Returns the system that they are said to be in.
 fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<Option<String>, Fault> {
     let of_all = object.crs.map(NamedCrs::name);
-    let whole = || serde_json::from_slice::<&RawValue>(bytes);
+    let whole =
+        || serde_json::from_slice::<&RawValue>(bytes.trim_ascii().strip_prefix(&[RECORD]).unwrap_or(bytes));
     let features = match object.features {
         Some(features) => features,
         None if object.geometry.is_some() => vec![whole()?],

@@ -10,10 +10,10 @@ use std::io::Read;
 /// Memory is asked for by so much.
 const STEP_BYTES: u64 = 1 << 20;
 
-/// What the file of this `name` holds. One that is not packed stays as it is.
+/// What the file of this `name` holds, packed or not. JSON is then in UTF-8.
 pub fn unpacked(name: &str, bytes: Vec<u8>, budget: &Budget) -> Result<Vec<u8>, ImportError> {
     if !bytes.starts_with(GZIP) {
-        return Ok(bytes);
+        return Ok(plain_json(bytes));
     }
     let (mut packed, mut content) = (MultiGzDecoder::new(&bytes[..]), Vec::new());
     loop {

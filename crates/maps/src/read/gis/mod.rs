@@ -7,6 +7,7 @@ mod code_page;
 mod crs;
 mod dataset;
 mod dbf;
+mod edges;
 mod exports;
 mod flatgeobuf;
 mod folders;

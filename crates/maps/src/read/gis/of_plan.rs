@@ -26,20 +26,22 @@ const OF_CABLES: &[&str] = &[
     "tariff_row",
     "phase",
     "private_way",
-    "private_wa",
     "fibres",
     "cable_size",
     "cable_cost",
     "feeder_fibres",
-    "feeder_fib",
     "feeder_cost",
-    "feeder_cos",
     OF_ROAD,
 ];
 
+/// A Shapefile keeps ten letters of it.
+fn cut(name: &str) -> &str {
+    &name[..name.len().min(10)]
+}
+
 /// Of a cable.
 pub fn is_a_plans_column(name: &str) -> bool {
-    OF_ALL.contains(&name) || OF_CABLES.contains(&name)
+    OF_ALL.iter().chain(OF_CABLES).any(|&own| own == name || cut(own) == name)
 }
 
 /// Whether a feature is one of a plan's. A planner's own layer may have a `kind` too.
@@ -103,7 +105,9 @@ pub fn strip_plan(fields: &mut Fields) {
             ],
             _ => &[],
         };
-        fields.retain(|own| !OF_ALL.iter().chain(of_tree).any(|name| is_same_word(own, name)));
+        let is_it =
+            |own: &str, name| is_same_word(own, name) || (own.len() == 10 && is_same_word(own, cut(name)));
+        fields.retain(|own| !OF_ALL.iter().chain(of_tree).any(|name| is_it(own, name)));
         // A tariff may ask for these. The longer name stays too, since it may have been the road's own.
         let is_ours = |name: &&str| {
             OF_ALL

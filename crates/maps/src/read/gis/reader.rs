@@ -4,6 +4,7 @@ use super::archive::Archive;
 use super::attributes::Fields;
 use super::crs::Crs;
 use super::dataset::{CONVERT, Contents, Dataset, Fault, Feature, NO_LAYER, Source};
+use super::edges::Edges;
 use super::exports::{GDAL_LINES, GEOFABRIK_ROADS, closed_way, is_closed_road};
 use super::format::{Format, GZIP, is_sheet};
 use super::found::Found;
@@ -35,12 +36,14 @@ pub struct Reader<'a> {
     pub budget: &'a Budget<'a>,
     /// Whether a layer may hold both places and the lines between them. Some other flag must then take the rest.
     pub shares: bool,
+    /// Whether it reads one of several files of sites, so that a heading that the user named may be for another.
+    pub has_fellows: bool,
 }
 
 impl<'a> Reader<'a> {
     /// For a file of our own.
     pub fn plain(budget: &'a Budget) -> Self {
-        Self { crs: None, renames: &NO_RENAMES, ledger: None, budget, shares: false }
+        Self { crs: None, renames: &NO_RENAMES, ledger: None, budget, shares: false, has_fellows: false }
     }
 
     pub fn account(self, file: Source<'a>) -> Account<'a> {
@@ -167,6 +170,7 @@ impl<'a> Reader<'a> {
             chosen,
             layers,
             stated: Stated::Nothing,
+            edges: Edges::Planar,
             features,
             twins,
         };

@@ -2,7 +2,7 @@
 
 use super::archive::{Archive, stem_and_extension};
 use super::dataset::{Fault, Feature, Source};
-use super::dbf::Dbf;
+use super::dbf::{Dbf, HEADINGS};
 use super::found::Found;
 use super::geometry::{Geometry, Shape};
 use crate::read::ledger::Account;
@@ -41,7 +41,7 @@ pub fn read_zipped(mut archive: Archive, found: &mut Found) -> Result<(), Fault>
     found.chosen.get_or_init(|| layers[place].clone());
     found.layers = layers;
     let mut files = Vec::new();
-    for extension in ["shp", "dbf", "shx", "prj", "cpg"] {
+    for extension in ["shp", "dbf", "shx", "prj", "cpg", HEADINGS] {
         let is_it = |name: &String| stem_and_extension(name) == (chosen, extension.into());
         // Windows does not tell the cases apart.
         let wanted = format!("{chosen}.{extension}").to_lowercase();
@@ -60,7 +60,9 @@ pub fn read(shapes: Source, companions: &[Source], found: &mut Found) -> Result<
     let text = |extension| companion(extension).map(String::from_utf8_lossy);
     found.set_crs(text("prj").map(|text| text.parse()))?;
     let table = companion("dbf").ok_or("its .dbf file is missing")?;
-    let table = Dbf::open(table, text("cpg").as_deref())?;
+    let mut table = Dbf::open(table, text("cpg").as_deref())?;
+    let headings = companion(HEADINGS).map(serde_json::from_slice).transpose();
+    table.restore(&headings.map_err(|_| format!("its .{HEADINGS} file is damaged"))?.unwrap_or_default());
     table.note().into_iter().for_each(|note| Account { file: shapes.name, ..found.account }.note(note));
     let indexed = companion("shx").and_then(|index| by_index(shapes.bytes, index));
     let records = indexed.filter(|records| records.len() == table.row_count());

@@ -5,6 +5,7 @@ use crate::ImportError;
 use crate::error::quote;
 use crate::read::dates::Day;
 use crate::read::gis::{Fields, Purpose, is_same_word};
+use crate::read::given::is_called;
 use crate::read::ledger::{Account, Ledger};
 use crate::read::schema::is_value;
 use crate::read::table::Hints;
@@ -23,7 +24,29 @@ pub fn flag(purpose: Purpose) -> &'static str {
     }
 }
 
-pub fn given(purpose: Purpose, hints: &Hints) -> &[String] {
+/// Each as it was given, and as it reads for this file. One that begins with `FILE:` fits no heading of another.
+pub fn given<'a>(
+    purpose: Purpose,
+    hints: &'a Hints,
+    Account { file, .. }: Account<'a>,
+) -> impl Iterator<Item = (&'a str, &'a str)> + Clone {
+    of_all_files(purpose, hints).iter().map(move |text| {
+        let mut parts = text.match_indices(':').map(|(place, _)| (&text[..place], &text[place + 1..]));
+        (
+            &**text,
+            parts.find(|own| is_called(file, own.0) && own.1.contains('=')).map_or(&**text, |own| own.1),
+        )
+    })
+}
+
+/// Whether an answer names this heading, in some file.
+pub fn is_about(answer: &str, heading: &str) -> bool {
+    let Some((named, _)) = answer.split_once('=') else { return false };
+    is_same_word(named, heading)
+        || named.split_once(':').is_some_and(|own| own.0.contains('.') && is_same_word(own.1, heading))
+}
+
+fn of_all_files(purpose: Purpose, hints: &Hints) -> &[String] {
     match purpose {
         Purpose::Cables => &hints.built,
         Purpose::Sites => &hints.serve,
@@ -49,14 +72,14 @@ impl<'a> Answer<'a> {
     /// `None` unless the column has one of the values, so that a misspelt answer brings the question back. A value without
     /// a heading is for a column that `takes_bare` it.
     pub fn of(
-        given: &'a [String],
+        given: impl Iterator<Item = (&'a str, &'a str)>,
         (heading, values): (&str, &Values),
         has_blanks: bool,
         takes_bare: impl Fn(&str) -> bool,
         (flag, account): (&'static str, Account),
     ) -> Option<Self> {
         let mut answer = Self::default();
-        for text in given {
+        for (whole, text) in given {
             let (list, value) = match text.split_once('=') {
                 Some((name, value)) if is_same_word(name.trim_end_matches('!'), heading) => {
                     answer.has_heading = true;
@@ -65,7 +88,7 @@ impl<'a> Answer<'a> {
                 None if takes_bare(text) => (&mut answer.kept, text.trim()),
                 _ => continue,
             };
-            account.heed(flag, text);
+            account.heed(flag, whole);
             list.push(value);
         }
         let is_met = |own: &&str| {
@@ -77,7 +100,13 @@ impl<'a> Answer<'a> {
     /// Of a value that it names.
     pub fn says(&self, value: &str) -> Option<bool> {
         let is_in = |list: &[&str]| list.iter().any(|own| fits(own, value));
-        if is_in(&self.left) { Some(false) } else { is_in(&self.kept).then_some(true) }
+        // The very spelling beats one in another case, or with a star.
+        let is_kept = self.kept.contains(&value) && !self.left.contains(&value);
+        if is_in(&self.left) && !is_kept {
+            Some(false)
+        } else {
+            (is_kept || is_in(&self.kept)).then_some(true)
+        }
     }
 
     /// Of any other. Whoever lists what is there counts on the rest being left out.
@@ -88,15 +117,15 @@ impl<'a> Answer<'a> {
 }
 
 /// A census lists only a column's first values. This adds one for each answer that fits a later one.
-pub fn find_values<'f, T: Sync>(
-    given: &[String],
+pub fn find_values<'f, 'a, T: Sync>(
+    given: impl Iterator<Item = (&'a str, &'a str)> + Clone,
     census: &mut Census,
     features: &'f [T],
     fields: &(impl Fn(&'f T) -> Option<Fields> + Sync),
     today: Day,
 ) {
     for (heading, values) in census.columns.iter_mut().filter(|own| own.1.has_more) {
-        for text in given {
+        for (_, text) in given.clone() {
             let (name, given) = text.split_once('=').unwrap_or((heading, text));
             let (is_here, given) = (is_same_word(name.trim_end_matches('!'), heading), given.trim());
             if is_here && ![ALL, FILLED, BLANK].contains(&given) && !values.all().any(|own| fits(given, own))
@@ -116,7 +145,7 @@ pub fn check_used(hints: &Hints, ledger: &Ledger) -> Result<(), ImportError> {
     for purpose in [Purpose::Cables, Purpose::Roads, Purpose::Sites] {
         let (flag, noun) = (flag(purpose), purpose.noun());
         if let Some(lost) =
-            given(purpose, hints).iter().find(|own| *own != ALL && !ledger.is_heeded(flag, own))
+            of_all_files(purpose, hints).iter().find(|own| *own != ALL && !ledger.is_heeded(flag, own))
         {
             return Err(ImportError(format!(
                 "--{flag} {} is for no {noun} here. Give a column that some {noun} has, as --{flag} HEADING=VALUE",

@@ -2,6 +2,7 @@
 
 use crate::read::dates::{Day, When};
 use crate::read::gis::{Fields, is_asked};
+use crate::read::records;
 use crate::read::schema::OURS;
 use crate::read::word::is_blank;
 use crate::{Budget, ImportError};
@@ -19,9 +20,10 @@ const LONG_TEXT: &str = "(long text)";
 const FEW: usize = 16;
 /// so many if they are words, or repeat,
 const SOME: usize = 64;
-/// and so many if each stands for twenty features, as a cadastre's uses of buildings do.
-const MOST: usize = 256;
+/// and any number if each stands for so many features, as a cadastre's uses of buildings do.
 const FEATURES_PER_KIND: usize = 20;
+/// So many are listed.
+const MOST: usize = 256;
 const LONGEST_KIND: usize = 200;
 /// No list of codes is numbered so high.
 const DIGITS_OF_AN_ID: usize = 10;
@@ -44,6 +46,10 @@ pub struct Values {
     pub counts: IndexMap<String, usize, crate::hashing::Hasher>,
     pub filled: usize,
     pub has_more: bool,
+    /// Whether some cell may hold several values by name.
+    pub has_records: bool,
+    /// Whether it is no column of the file, but a tag that was packed into one.
+    pub is_tag: bool,
 }
 
 /// A cell as it is counted and asked about. A blank is empty, and a date says only whether it has passed.
@@ -113,6 +119,7 @@ impl Census {
                 let place =
                     known.unwrap_or_else(|| self.columns.insert_full(name.into(), Values::default()).0);
                 self.columns[place].filled += 1;
+                self.columns[place].has_records |= records::may_be_one(text.trim());
                 self.columns[place].add(value, 1);
             }
         }
@@ -128,6 +135,7 @@ impl Census {
             bytes += values.counts.iter().map(|(value, &count)| own.add(value, count)).sum::<usize>();
             own.filled += values.filled;
             own.has_more |= values.has_more;
+            own.has_records |= values.has_records;
         }
         bytes
     }
@@ -153,6 +161,13 @@ impl Values {
 
     pub fn has_unbuilt(&self) -> bool {
         self.all().any(|own| OURS.is_unbuilt(own))
+    }
+
+    /// Of remarks: whether they single some features out, or repeat, or name a year to come. Others are each about one feature.
+    pub fn sort(&self, features: usize, today: Day) -> bool {
+        self.filled < features
+            || (2..=self.filled / 2).contains(&self.counts.len())
+            || self.all().any(|own| own == TO_COME || year_in(own).is_some_and(|own| own > today.year()))
     }
 
     /// Whether it counts something, of which some feature has none.
@@ -199,7 +214,9 @@ impl Values {
             || has_some_years
             || (has_year_to_come && !is_unique)
             || (count <= SOME && (2 * count <= self.filled || self.all().all(|own| digits(own) == 0)))
-            || (!self.has_more && FEATURES_PER_KIND * count <= self.filled);
+            || (!self.has_more && FEATURES_PER_KIND * count <= self.filled)
+            // Only the first are counted, and those not in every part of the layer.
+            || (self.has_more && FEATURES_PER_KIND * count <= 2 * self.counts.values().sum::<usize>());
         is_few && !is_measure && !is_id && !self.all().all(|own| own == LONG_TEXT)
     }
 }

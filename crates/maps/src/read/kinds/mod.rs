@@ -5,12 +5,13 @@
 
 mod answers;
 mod census;
+mod opened;
 mod question;
 mod reading;
 mod roles;
 mod sieve;
 
-pub use answers::check_used;
+pub use answers::{check_used, is_about};
 pub use census::with_folders;
 pub use question::{in_words, of_tariffs};
 pub use reading::is_about_works;

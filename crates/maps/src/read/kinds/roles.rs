@@ -13,6 +13,8 @@ use crate::read::word::{CLASS, HIGHWAY};
 /// An export of OpenStreetMap with one of these has a fixed set of columns.
 const OF_FIXED_EXPORTS: [&str; 4] = ["other_tags", "all_tags", "tags", "fclass"];
 
+const SURFACE: &str = "surface";
+
 /// What a layer is read for, and with.
 #[derive(Clone, Copy)]
 pub struct Setting<'a> {
@@ -47,7 +49,12 @@ pub fn is_added(heading: &str, census: &Census, schema: &Schema, purpose: Purpos
         && purpose != Purpose::Cables
         && 2 * census.columns[heading].filled < census.features
         && !OF_FIXED_EXPORTS.iter().any(|own| census.columns.contains_key(*own));
-    !may_be_a_tag && !schema.lists(heading)
+    !may_be_a_tag && !(schema.has_free_tags && census.columns[heading].is_tag) && !schema.lists(heading)
+}
+
+/// Whether it is one of ours that any layer may have.
+pub fn is_plain(heading: &str) -> bool {
+    heading == NAME[0] || has_heading(&OURS.headings.plain, heading)
 }
 
 /// `None` for a column that says nothing of what is there.
@@ -60,7 +67,9 @@ pub fn of(
 ) -> Option<Role> {
     let (purpose, ours, values) = (setting.purpose, &OURS.headings, &census.columns[heading]);
     let is_cable = purpose == Purpose::Cables;
-    if let Some(column) = schema.and_then(|own| own.column(heading)) {
+    if values.filled == 0 {
+        return None;
+    } else if let Some(column) = schema.and_then(|own| own.column(heading)) {
         return Some(Role::Published(column));
     } else if has_heading(&ours.status, heading) {
         return Some(Role::Status);
@@ -89,7 +98,15 @@ pub fn of(
         // A remark may mention anything.
         _ if REMARKS.contains(&heading) => {
             let is_stated = |own: &str| own.split(['\n', ';', ',', ':', '=']).any(|own| OURS.is_unbuilt(own));
-            (is_cable && values.all().any(is_stated)).then_some(Role::Label)
+            let sorts = purpose != Purpose::Sites && values.sort(census.features, today);
+            unread().filter(|_| sorts).or((is_cable && values.all().any(is_stated)).then_some(Role::Label))
+        }
+        // A ferry may have nothing but its `boat` here.
+        SURFACE if purpose == Purpose::Roads => {
+            let is_known = |own: &str| OURS.classes.is_surface(own) || is_read(own);
+            let items = || values.all().flat_map(Fields::items);
+            let is_of_all = values.counts.len() == 1 && values.filled == census.features;
+            unread().filter(|_| !is_of_all && !items().all(is_known))
         }
         _ if purpose != Purpose::Sites && CLASS.contains(&heading) => {
             of_class(heading, (values, census.features), unread().is_some(), setting)

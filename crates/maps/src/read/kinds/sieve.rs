@@ -2,6 +2,7 @@
 
 use super::answers::{self, ALL, Answer};
 use super::census::{Census, FOLDER, kind};
+use super::opened::Opened;
 use super::question;
 use super::reading::{Reading, Role, Says, flag};
 use super::roles::{self, Setting};
@@ -30,10 +31,16 @@ pub struct Sieve<'a> {
     /// The layer's, in lower case.
     pub headings: Vec<String>,
     readings: Vec<Reading<'a>>,
+    opened: Opened,
     purpose: Purpose,
     today: Day,
     /// Whether the user has said anything of this layer.
     is_answered: bool,
+}
+
+fn schema_of(census: &Census, purpose: Purpose) -> Option<&'static Schema> {
+    let headings = Vec::from_iter(census.columns.keys().map(String::as_str));
+    Schema::of(purpose, &headings, |heading, is_it| census.columns[heading].all().any(is_it))
 }
 
 impl<'a> Sieve<'a> {
@@ -48,30 +55,30 @@ impl<'a> Sieve<'a> {
         let Setting { purpose, hints, account, .. } = setting;
         let today = hints.as_of.unwrap_or_else(Day::today);
         let mut census = Census::of(features, &fields, today, budget)?;
-        answers::find_values(answers::given(purpose, hints), &mut census, features, &fields, today);
-        let headings = Vec::from_iter(census.columns.keys().map(String::as_str));
-        let schema =
-            Schema::of(purpose, &headings, |heading, is_it| census.columns[heading].all().any(is_it));
+        let opened = Opened::of(&census, schema_of(&census, purpose), setting);
+        let fields = |own| fields(own).map(|own| opened.flat(own));
+        if !opened.headings().is_empty() {
+            let before = std::mem::replace(&mut census, Census::of(features, &fields, today, budget)?);
+            opened.mark(&before, &mut census);
+        }
+        answers::find_values(answers::given(purpose, hints, account), &mut census, features, &fields, today);
+        let schema = schema_of(&census, purpose);
         let mut sieve = Self {
             schema: schema.filter(|own| !own.is_asked_about),
             headings: census.columns.keys().cloned().collect(),
             readings: Vec::new(),
+            opened: Opened::default(),
             purpose,
             today,
             is_answered: false,
         };
         sieve.bind(&census, setting);
         if setting.is_own_list && schema.is_none() {
-            // Its `status` may be that of a sale, but not if it says that some site is not there.
-            let is_ours = |own: &Reading| {
-                matches!(own.role, Role::Status)
-                    && !setting.is_chosen
-                    && census.columns[&own.heading].has_unbuilt()
-            };
+            let is_ours = |own: &Reading| matches!(own.role, Role::Status) && !setting.is_chosen;
             sieve.readings.retain(|own| own.answer.is_some() || is_ours(own));
         }
         let takes_all = setting.is_chosen
-            || answers::given(purpose, hints).iter().any(|own| own == ALL)
+            || answers::given(purpose, hints, account).any(|own| own.1 == ALL)
             || (purpose == Purpose::Cables && hints.columns.choice(STATUS, |_| false).is_some());
         let clashes = match purpose == Purpose::Cables && !sieve.is_answered && !takes_all {
             true => sieve.clashes(features.iter().filter_map(&fields)),
@@ -108,7 +115,7 @@ impl<'a> Sieve<'a> {
                 || own.answer.is_some()
                 || !matches!(own.role, Role::Unread | Role::Label)
         });
-        Ok(sieve)
+        Ok(Self { opened, ..sieve })
     }
 
     fn bind(&mut self, census: &Census, setting: Setting<'a>) {
@@ -129,7 +136,8 @@ impl<'a> Sieve<'a> {
                 Some(Role::Done | Role::Ended | Role::Unbuilt) => named.is_some() || flag(value).is_none(),
                 _ => heading == FOLDER,
             };
-            let (given, has_blanks) = (answers::given(purpose, hints), values.filled < census.features);
+            let (given, has_blanks) =
+                (answers::given(purpose, hints, account), values.filled < census.features);
             let answer = Answer::of(
                 given,
                 (heading, values),
@@ -200,7 +208,8 @@ impl<'a> Sieve<'a> {
 
     /// Of the feature that has this `value` under each heading.
     pub fn status(&self, value: impl Fn(&str) -> Option<String>) -> Status {
-        let said = self.said(value);
+        let members = self.opened.members(&value);
+        let said = self.said(|heading| value(heading).or_else(|| members.text(&[heading])));
         let saying = |(own, text, _): &(&Reading, String, Says)| (own.heading.clone(), text.clone());
         let reasons = |(own, text, _): &(&Reading, String, Says)| {
             // Of a list of statuses, each that tells.
@@ -247,7 +256,8 @@ impl<'a> Sieve<'a> {
 
     /// Those that decide what is there.
     pub fn read_headings(&self) -> impl Iterator<Item = &str> {
-        self.readings.iter().map(|own| &*own.heading)
+        let records = self.opened.headings().iter().filter(|_| !self.is_idle());
+        self.readings.iter().map(|own| &own.heading).chain(records).map(String::as_str)
     }
 
     fn say(&self, census: &Census, account: Account) {

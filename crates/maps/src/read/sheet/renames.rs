@@ -16,6 +16,10 @@ pub struct Renames(Vec<(&'static str, String)>);
 
 pub static NO_RENAMES: Renames = Renames(Vec::new());
 
+fn is_of_sites(name: &str) -> bool {
+    Form::SITES.columns.iter().any(|column| column[0] == name)
+}
+
 impl Renames {
     /// Each is `COLUMN=HEADING`.
     pub fn parse<'a>(texts: impl IntoIterator<Item = &'a String>) -> Result<Self, ImportError> {
@@ -67,6 +71,20 @@ impl Renames {
             }
             None => Ok(()),
         }
+    }
+
+    /// Those that hold for one of several files of sites, which `has` these headings. The others may be for another file.
+    pub(crate) fn for_file(&self, has: impl Fn(&str) -> bool) -> Self {
+        let holds = |(name, heading): &&(&str, String)| {
+            !is_of_sites(name) || (*name, &**heading) == (SOURCE[0], NONE) || has(heading)
+        };
+        Self(self.0.iter().filter(holds).cloned().collect())
+    }
+
+    /// Each that is for sites, with its heading.
+    pub(crate) fn of_sites(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let all = self.0.iter().map(|(name, heading)| (*name, &**heading));
+        all.filter(|&own| is_of_sites(own.0) && own != (SOURCE[0], NONE))
     }
 
     pub(crate) fn all(&self, name: &str) -> impl Iterator<Item = &str> {

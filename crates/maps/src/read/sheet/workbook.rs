@@ -93,7 +93,10 @@ fn choose(workbook: &mut Workbook, asked: Option<&str>, table: &Sheet) -> Result
     if sheets.is_empty() {
         Err("its sheets are empty")?;
     }
-    let chosen = choice::choose("sheet", &sheets, asked, table.expected.form.name)?;
+    let usual = table.expected.form.name;
+    let chosen = choice::choose("sheet", &sheets, asked, usual).map_err(|fault| {
+        table.account.advise(fault, format!("call the sheet that counts `{usual}`, and no other like that"))
+    })?;
     table.account.pick(&sheets, &sheets[chosen]);
     Ok(sheets.swap_remove(chosen))
 }

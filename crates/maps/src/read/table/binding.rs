@@ -170,9 +170,8 @@ impl Table<'_> {
             };
             if let Some(row) = self.rows.iter().find(differs) {
                 let (first, name) = (quote(self.cell(row, column).text), column[0]);
-                let fault = format!(
-                    "this is a second {what}, beside {first}; keep one, or name it as --column {name}=HEADING"
-                );
+                let advice = self.account.advise(format!(", or name it as --column {name}=HEADING"), "");
+                let fault = format!("this is a second {what}, beside {first}; keep one{advice}");
                 return Err(self.fault(row.number, &self.headings[other], &fault));
             }
         }

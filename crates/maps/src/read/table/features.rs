@@ -83,7 +83,7 @@ fn row(
             false => Ok(first),
         }
     };
-    let own_id = Value { text: id.unwrap_or_else(|| number.to_string()), is_number: false };
+    let own_id = Value { is_number: id.is_none(), text: id.unwrap_or_else(|| number.to_string()) };
     let cells = table.headings.iter().map(cell).chain([Ok(own_id)]).collect::<Result<_, _>>()?;
     Ok(Row { number: number as usize, cells, geometry, attributes: Some(attributes), folders })
 }

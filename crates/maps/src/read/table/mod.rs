@@ -18,13 +18,15 @@ pub use rivals::Rival;
 pub use rows::{Cell, Row, Table};
 
 use super::dates::Day;
-use super::gis::{self, Crs, Dataset, Format, Purpose, Reader};
+use super::gis::{self, Crs, Dataset, Format, Purpose, Reader, is_same_word};
 use super::given::Given;
 use super::schema::Schema;
 use super::sheet::columns::{Column, Form, ID, LATITUDE, LONGITUDE, X, Y};
 use super::sheet::{Expected, Sheet, without_zero};
 use super::word::is_null;
 use crate::ImportError;
+use rayon::prelude::*;
+use std::borrow::Cow;
 
 /// What a file may leave unsaid.
 #[derive(Clone, Default)]
@@ -58,12 +60,25 @@ impl<'a> Table<'a> {
         let (reader, expected) =
             (Reader { shares: true, ..reader }, Expected { form, renames: &hints.columns });
         let mut table = Self::empty(account, hints.decimal_mark.as_ref());
+        let for_file =
+            |has: &dyn Fn(&str) -> bool| hints.columns.for_file(|own| !reader.has_fellows || has(own));
+        let is_it = |wanted: &str, own: &str| {
+            is_same_word(wanted, own) || binding::is_respelt(wanted, &own.to_lowercase())
+        };
         if !gis::is_sheet(bytes, budget)? {
-            let is_osm = Format::of(bytes) == Some(Format::Osm);
-            features::fill(reader.read(dataset, purpose)?, is_osm, expected, budget, &mut table)?;
-            return Ok(table);
+            let (is_osm, all) = (Format::of(bytes) == Some(Format::Osm), reader.read(dataset, purpose)?);
+            let renames = for_file(&|heading| {
+                let is_filled =
+                    |(name, text): (&str, Cow<str>)| is_it(heading, name) && !text.trim().is_empty();
+                all.par_iter().any(|own| own.attributes.fields().texts().any(is_filled))
+            });
+            features::fill(all, is_osm, Expected { form, renames: &renames }, budget, &mut table)?;
+            table.make_ids_whole();
+            return Ok(Self { renames, ..table });
         }
         let sheet = Sheet::read(account, bytes, dataset.layer, expected, budget)?;
+        let renames = for_file(&|heading| sheet.headings.iter().any(|own| is_it(heading, own)));
+        let expected = Expected { form, renames: &renames };
         table.heading_row = Some(sheet.heading_row);
         table.usual_mark = sheet.has_commas.then_some(DecimalMark::Point);
         // Sites go by their coordinates, unless their shapes are named, or are known to be their outlines.
@@ -89,7 +104,7 @@ impl<'a> Table<'a> {
         }
         table.titles = sheet.titles;
         table.make_ids_whole();
-        Ok(table)
+        Ok(Self { renames, ..table })
     }
 
     /// For a column of numbers or flags. A program writes all its blanks alike, so beside an empty cell `NA` is something else.

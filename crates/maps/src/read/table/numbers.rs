@@ -117,15 +117,26 @@ impl Numbers {
             return Err(cell.fault(&format!("this is in {own}, and a row above is in {first}")));
         }
         match readings(cell) {
-Some([point, comma]) => match self.named.or(self.shown(cell.text)).or(self.given).or(self.suggested(cell.text).filter(|_| !self.is_doubted)) {
+            Some([point, comma]) => match self
+                .named
+                .or(self.shown(cell.text))
+                .or(self.given)
+                .or(self.suggested(cell.text).filter(|_| !self.is_doubted))
+            {
                 Some(mark) => Ok([point, comma][mark as usize].clone()),
                 None => Err(cell.fault(&format!(
-                    "{} is {point} if the decimal mark is a point, and {comma} if it is a comma; say which with \
-                     --decimal-mark",
-                    quote(cell.text)
+                    "{} is {point} if the decimal mark is a point, and {comma} if it is a comma; {}",
+                    quote(cell.text),
+                    cell.account().advise(
+                        "say which with --decimal-mark",
+                        "write it with no mark, or with one more decimal"
+                    )
                 ))),
             },
-            None => DecimalMark::BOTH.iter().find_map(|mark| mark.read(cell.text)).ok_or_else(|| cell.expected(what)),
+            None => DecimalMark::BOTH
+                .iter()
+                .find_map(|mark| mark.read(cell.text))
+                .ok_or_else(|| cell.expected(what)),
         }
     }
 

@@ -9,6 +9,7 @@ use crate::read::given::Given;
 use crate::read::ledger::Account;
 use crate::read::sheet::columns::{Column, PRICE, TARIFF_CLASS};
 use crate::read::sheet::decimal_mark::DecimalMark;
+use crate::read::sheet::renames::Renames;
 use crate::read::sheet::{CUT_SHORT, Line, NOT_WORKED_OUT, Value, WORK_IT_OUT, is_amount, no_title};
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -35,6 +36,8 @@ pub struct Table<'a> {
     /// Whether its last row has fewer cells than others, and no line ending.
     pub(super) may_be_cut_short: bool,
     pub account: Account<'a>,
+    /// The headings that the user has named, as far as they are for this file.
+    pub renames: Renames,
     /// What the user says that it is, and what the kind of file suggests.
     pub(super) given_mark: Option<&'a Given<DecimalMark>>,
     pub(super) usual_mark: Option<DecimalMark>,
@@ -86,6 +89,7 @@ impl<'a> Table<'a> {
             has_rival_ids: false,
             may_be_cut_short: false,
             account,
+            renames: Renames::default(),
             given_mark,
             usual_mark: None,
             is_beside_commas: false,
@@ -118,6 +122,12 @@ impl<'a> Table<'a> {
 
     pub fn has_heading(&self, name: &str) -> bool {
         self.all_headings().any(|own| own == name)
+    }
+
+    /// Whether this row's id is only its feature's number.
+    pub fn is_numbered(&self, row: &Row, column: Column) -> bool {
+        let place = self.places_of(column).iter().find(|&&place| !row.text(place).is_empty());
+        place.is_none_or(|&place| place == self.headings.len() && row.cells[place].is_number)
     }
 
     /// What the file calls it.
@@ -166,14 +176,14 @@ impl<'a> Table<'a> {
     pub fn require(&self, columns: &[Column]) -> Result<(), ImportError> {
         match columns.iter().find(|column| !self.is_layer && !self.has(column)) {
             Some(column) => {
-                let found = quote(&self.headings.join(","));
+                let (found, name) = (quote(&self.headings.join(",")), column[0]);
+                let advice = self
+                    .account
+                    .advise(format!("name it as --column {name}=HEADING"), "give a column that heading");
                 Err(self.fault(
                     self.heading_row.unwrap_or(1),
                     column[0],
-                    &format!(
-                        "there is no such heading, only {found}; name it as --column {}=HEADING",
-                        column[0]
-                    ),
+                    &format!("there is no such heading, only {found}; {advice}"),
                 ))
             }
             None => Ok(()),
@@ -285,6 +295,10 @@ impl<'a> Table<'a> {
 }
 
 impl Cell<'_> {
+    pub(super) fn account(&self) -> Account<'_> {
+        self.table.account
+    }
+
     pub fn fault(&self, fault: &str) -> ImportError {
         self.table.fault(self.row, self.heading, fault)
     }

@@ -13,6 +13,7 @@ pub use words::{CLASS, HIGHWAY};
 use super::gis::{Attributes, Feature, Fields, Geometry, RAILS, WATERS, is_barrier, is_of_plan};
 use super::kinds::is_about_works;
 use super::ledger::Account;
+use super::records::OF_TAGS;
 use super::schema::OURS;
 use super::sheet::renames::Renames;
 use super::table::yes_or_no;
@@ -67,8 +68,7 @@ pub fn has_highways(features: &[Feature]) -> bool {
 
 /// Whether an attribute of this name can change what a line is.
 pub fn is_read(name: &str) -> bool {
-    let lists =
-        [CLASS, OTHER_KEYS, packed::COLUMNS, &[level::BRIDGE, level::TUNNEL, "layer", "kind", "subtype"]];
+    let lists = [CLASS, OTHER_KEYS, OF_TAGS, &[level::BRIDGE, level::TUNNEL, "layer", "kind", "subtype"]];
     lists.iter().any(|list| list.contains(&name)) || is_about_works(name)
 }
 

@@ -2,14 +2,14 @@
 
 use super::words::{RAILWAY, said};
 use crate::read::gis::Fields;
+use crate::read::records::{OF_TAGS, pairs};
 
-pub const COLUMNS: &[&str] = &["other_tags", "all_tags", "tags"];
 pub const Z_ORDER: &str = "z_order";
 
 /// Gives each tag its own field. `None` if there are none, or else whether all are there: a Shapefile keeps 254 bytes.
 pub fn unpack(fields: &mut Fields) -> Option<bool> {
     let (column, (tags, is_whole)) =
-        COLUMNS.iter().find_map(|column| Some((column, pairs(&fields.text(&[column])?)?)))?;
+        OF_TAGS.iter().find_map(|column| Some((column, pairs(&fields.text(&[column])?)?)))?;
     fields.remove(column);
     let own = fields.clone();
     for (key, value) in tags.into_iter().filter(|(key, _)| said(&own, &[key]).is_none()) {
@@ -19,44 +19,6 @@ pub fn unpack(fields: &mut Fields) -> Option<bool> {
         restore_level(fields);
     }
     Some(is_whole)
-}
-
-fn pairs(text: &str) -> Option<(Vec<(String, String)>, bool)> {
-    if let Ok(tags) = serde_json::from_str::<Fields>(text) {
-        let tags = tags.iter().filter(|(_, value)| value.get() != "null");
-        return Some((tags.map(|(key, value)| (key.into(), Fields::plain(value))).collect(), true));
-    }
-    // An hstore, a Python dictionary, or JSON that was cut short.
-    let (mut rest, sign, end) = text.strip_prefix('{').map_or((text, "=>", ""), |rest| (rest, ":", "}"));
-    let mut tags = Vec::new();
-    loop {
-        let pair = quoted(&mut rest).and_then(|key| {
-            rest = rest.trim_start().strip_prefix(sign)?.trim_start();
-            match ["NULL", "null", "None"].iter().find_map(|null| rest.strip_prefix(null)) {
-                Some(after) => rest = after,
-                None => tags.push((key, quoted(&mut rest)?)),
-            }
-            Some(())
-        });
-        match (pair, rest.trim_start().strip_prefix(',')) {
-            (Some(()), Some(more)) => rest = more,
-            _ => return (!tags.is_empty()).then_some((tags, pair.is_some() && rest.trim() == end)),
-        }
-    }
-}
-
-fn quoted(rest: &mut &str) -> Option<String> {
-    let (mut letters, mut text) = (rest.trim_start().chars(), String::new());
-    let mark = letters.next().filter(|mark| ['"', '\''].contains(mark))?;
-    loop {
-        match letters.next()? {
-            '\\' => text.push(letters.next()?),
-            letter if letter == mark => break,
-            letter => text.push(letter),
-        }
-    }
-    *rest = letters.as_str();
-    Some(text)
 }
 
 /// GDAL's `z_order` is under 10 for the class, plus 5 for rails, and 10 for a bridge and for each layer. A tunnel takes 10 off.

@@ -3,7 +3,7 @@
 use super::words::{CLASS, HIGHWAY};
 use crate::hashing::HashMap;
 use crate::read::gis::{Fields, OF_ROAD, ROAD_PREFIX, is_a_plans_column, is_of_plan, is_same_word};
-use crate::read::kinds::is_about_works;
+use crate::read::kinds::{is_about, is_about_works};
 use crate::read::sheet::renames::STATUS;
 use crate::read::table::Hints;
 use crate::read::word::{bare, is_blank};
@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 pub(super) const NEW: &str = "new";
 /// Ours between towns or in some formats, or a GIS's.
 const NO_NOTES: &str =
-    "km from_name to_name premises_b own_trench crosses change other_attributes id fid name layer path";
+    "km from_name to_name own_trench crosses change other_attributes id fid name layer path";
 /// Of a heading that a Shapefile has cut, which it never does within a letter.
 const CUT_BYTES: RangeInclusive<usize> = 9..=10;
 
@@ -76,8 +76,8 @@ pub fn is_heading_of(heading: &str, name: &str) -> bool {
 
 /// Whether the user has said that it holds statuses, in some file.
 pub fn is_named(name: &str, hints: &Hints) -> bool {
-    let of_built = hints.built.iter().filter_map(|own| Some(own.split_once('=')?.0));
-    hints.columns.all(STATUS).chain(of_built).any(|own| is_same_word(own, name))
+    hints.columns.all(STATUS).any(|own| is_same_word(own, name))
+        || hints.built.iter().any(|own| is_about(own, name))
 }
 
 /// Each that is filled in and is not the plan's own, with its name in lower case: a road's, or a planner's.

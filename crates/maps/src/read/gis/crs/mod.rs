@@ -5,6 +5,7 @@ mod axes;
 mod code;
 mod datum;
 mod definition;
+mod projjson;
 mod text;
 
 pub use code::epsg;
@@ -44,12 +45,17 @@ enum Step {
     Registry(Box<Transform>),
 }
 
-/// `EPSG:25832`, its URN, a PROJ string, or well-known text.
+/// `EPSG:25832`, its URN, a PROJ string, PROJJSON or well-known text.
 impl FromStr for Crs {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
         let text = text.trim().trim_start_matches('\u{feff}');
+        if text.starts_with('{') {
+            let mut all = projjson::texts(text).into_iter().flatten().map(|own| own.parse());
+            let first = all.next().unwrap_or_else(|| Err("its coordinate system is not understood".into()));
+            return first.or_else(|fault| all.find_map(Result::ok).ok_or(fault));
+        }
         let fault = |fault: &str| format!("the coordinate system {} {fault}", quote(text));
         let Definition { projection, datum } = Definition::of(text).ok_or_else(|| fault("is not known"))?;
         let shifts = datum.map(Shifts::of).unwrap_or_default();

@@ -6,6 +6,7 @@ use super::sheets::csv;
 use super::types::Type;
 use crate::hashing::HashSet;
 use crate::read::gis::attributes::unquoted;
+use crate::read::gis::dbf::{HEADINGS, Headings};
 use crate::read::gis::geometry::Shape;
 use shapefile::dbase::{
     self, FieldError, FieldName, FieldValue, FieldWriter, TableWriterBuilder, WritableRecord,
@@ -39,10 +40,14 @@ pub fn shapefiles(layers: &[&Layer], is_geographic: bool, out: impl Write + Seek
             continue;
         }
         let fault = |error: Box<dyn Error>| io::Error::other(error.to_string());
-        let (dbf, [shp, shx]) = (table(layer, &rows).map_err(fault)?, shapes(shape, &rows).map_err(fault)?);
+        let ((dbf, headings), [shp, shx]) =
+            (table(layer, &rows).map_err(fault)?, shapes(shape, &rows).map_err(fault)?);
+        let headings = serde_json::to_vec(&headings)?;
         let system = is_geographic.then_some(("prj", WGS_84.as_bytes()));
         for (ending, bytes) in
-            [("shp", &shp[..]), ("shx", &shx), ("dbf", &dbf), ("cpg", b"UTF-8")].into_iter().chain(system)
+            [("shp", &shp[..]), ("shx", &shx), ("dbf", &dbf), ("cpg", b"UTF-8"), (HEADINGS, &headings)]
+                .into_iter()
+                .chain(system)
         {
             archive.start_file(format!("{}.{ending}", layer.name), options)?;
             archive.write_all(bytes)?;
@@ -85,7 +90,7 @@ impl WritableRecord for Record {
     }
 }
 
-fn table(layer: &Layer, rows: &[&Row]) -> Result<Vec<u8>, Box<dyn Error>> {
+fn table(layer: &Layer, rows: &[&Row]) -> Result<(Vec<u8>, Headings), Box<dyn Error>> {
     let columns = Columns::of(layer);
     // The most letters, and the most decimal places, in each column.
     let mut sizes = vec![[1, 0]; columns.types.len()];
@@ -104,10 +109,11 @@ fn table(layer: &Layer, rows: &[&Row]) -> Result<Vec<u8>, Box<dyn Error>> {
         columns.types[column] == Type::Text
             || (columns.types[column] == Type::Integer && sizes[column][0] > 15)
     };
-    let mut width = 1;
+    let (mut width, mut headings) = (1, Headings::new());
     for (column, heading) in columns.headings.iter().enumerate() {
-        let (name, [letters, places]) =
-            (FieldName::try_from(&*shortened(heading, &mut taken))?, sizes[column].map(|own| own as u8));
+        let short = shortened(heading, &mut taken);
+        let (name, [letters, places]) = (FieldName::try_from(&*short)?, sizes[column].map(|own| own as u8));
+        headings.extend((short != *heading).then(|| (short, heading.clone())));
         let (own, letters) = match columns.types[column] {
             _ if is_text(column) => (builder.add_character_field(name, letters), letters),
             Type::Real => (builder.add_numeric_field(name, 20 + places, places), 20 + places),
@@ -129,7 +135,7 @@ fn table(layer: &Layer, rows: &[&Row]) -> Result<Vec<u8>, Box<dyn Error>> {
     drop(writer);
     // Its date, so that the same plan always gives the same bytes.
     dbf[1..4].copy_from_slice(&[100, 1, 1]);
-    Ok(dbf)
+    Ok((dbf, headings))
 }
 
 fn cut(text: &str, bytes: usize) -> &str {

@@ -1,0 +1,193 @@
+//! Any split, order or overlap of a file gives the plan of the whole.
+
+use crate::questions::answered;
+use crate::town::*;
+use gridwise_maps::gis::{Dataset, Source};
+use gridwise_maps::{Budget, Hints, Import, Renames};
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_pcg::Pcg64Mcg;
+use serde_json::{Value, json};
+
+fn named(files: &[Vec<u8>]) -> Vec<Dataset<'_>> {
+    files
+        .iter()
+        .zip(["a.json", "b.json", "c.json"])
+        .map(|(bytes, name)| Source { name, bytes }.into())
+        .collect()
+}
+
+fn solved([roads, sites, exchanges]: [&[Vec<u8>]; 3], hints: &Hints) -> Result<Solved, String> {
+    let [roads, sites, exchanges] = [roads, sites, exchanges].map(named);
+    let import = Import { roads, sites, exchanges, hints: hints.clone(), ..Import::default() };
+    import.run(&Budget::unlimited()).map(|own| Solved::new(own.file)).map_err(|error| error.to_string())
+}
+
+/// Three files. Each feature is in one at least, and `copy` makes its further copies.
+fn split(all: &[Value], dice: &mut Pcg64Mcg, copy: impl Fn(&Value) -> Value) -> Vec<Vec<u8>> {
+    let mut files = [(); 3].map(|()| Vec::new());
+    for own in all {
+        let home = dice.random_range(0..3);
+        for (number, file) in files.iter_mut().enumerate() {
+            file.extend(if number == home {
+                Some(own.clone())
+            } else {
+                dice.random_bool(0.3).then(|| copy(own))
+            });
+        }
+    }
+    files.iter_mut().for_each(|own| own.shuffle(dice));
+    files.map(layer).into()
+}
+
+/// The way from the west to the south is 2,400 m long, or 800 if the first road comes down at the crossing.
+fn links(kind: &str, ends: [[&str; 2]; 5]) -> Vec<Value> {
+    let (west, middle, east, south, north) = ([0., 0.], [500., 0.], [1000., 0.], [500., -300.], [500., 300.]);
+    let courses: [&[_]; 5] =
+        [&[west, middle], &[middle, east], &[south, middle], &[middle, north], &[east, [1000., 300.], north]];
+    let link = |(course, [first, last]): (_, [&str; 2])| {
+        line(course, json!({format!("start_{kind}"): first, format!("end_{kind}"): last}))
+    };
+    courses.into_iter().zip(ends).map(link).collect()
+}
+
+const NODES: [[&str; 2]; 5] = [["A", "U"], ["U", "C"], ["B", "L"], ["L", "D"], ["C", "D"]];
+
+#[test]
+fn a_flyover_is_one_however_its_links_are_shared_out() {
+    let (sites, mut dice) = ([sites(&[[0., 0.], [500., -300.]])], Pcg64Mcg::seed_from_u64(1));
+    let levels = [["0", "1"], ["1", "0"], ["0", "0"], ["0", "0"], ["0", "0"]];
+    // A layer that says nothing of levels may have the same roads, drawn the other way.
+    let bare = |own: &Value| {
+        let back = own["geometry"]["coordinates"].as_array().unwrap().iter().rev().cloned().collect();
+        feature("LineString", back, json!({}))
+    };
+    for all in [links("node", NODES), links("level", levels)] {
+        for _ in 0..25 {
+            let roads = split(&all, &mut dice, Value::clone);
+            solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(2400.0);
+        }
+        let roads = [layer(all.iter().map(bare)), layer(all)];
+        solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(2400.0);
+    }
+}
+
+#[test]
+fn tiles_that_each_number_their_nodes_keep_their_flyovers_and_their_junctions() {
+    let sites = [sites(&[[0., 0.], [500., -300.]])];
+    let far = line(&[[1000., 0.], [2000., 0.]], json!({"start_node": "U", "end_node": "L"}));
+    let roads = [layer(links("node", NODES)), layer([far])];
+    solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(2400.0);
+    let all = links("node", [["1", "2"], ["2", "3"], ["2", "4"], ["4", "1"], ["3", "1"]]);
+    let roads = [layer(all[..2].to_vec()), layer(all[2..].to_vec())];
+    solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(800.0);
+}
+
+fn ring() -> [Vec<u8>; 1] {
+    [lines(&[&[[0., 0.], [1000., 0.]], &[[1000., 0.], [1000., 500.], [0., 500.], [0., 0.]]])]
+}
+
+#[test]
+fn sites_in_any_split_have_all_that_some_file_says_of_them() {
+    for seed in 0..60 {
+        let mut dice = Pcg64Mcg::seed_from_u64(seed);
+        let (key, has_exchanges) = (["id", "name"][seed as usize % 2], seed % 4 < 2);
+        let site = |number: u32| {
+            let mut terms = match (number, has_exchanges) {
+                (1, _) => json!({"source": 1}),
+                (2 | 3, true) => json!({
+                    "source": 1, "opening_cost": 900, "capacity": 20, "required": dice.random_bool(0.5),
+                }),
+                _ => json!({"premises": number, "protect": !has_exchanges && dice.random_bool(0.2)}),
+            };
+            terms[key] = if key == "id" { number.into() } else { format!("No. {number}").into() };
+            point([f64::from(number) * 110.0, -10.0], terms)
+        };
+        let all = Vec::from_iter((1..=8).map(site));
+        // A copy leaves out what need not be said twice.
+        let copy = |own: &Value| {
+            let mut own = own.clone();
+            let terms = own["properties"].as_object_mut().unwrap();
+            terms.retain(|name, _| !["protect", "opening_cost", "capacity", "required"].contains(&&**name));
+            own
+        };
+        let facts = |sites: &[Vec<u8>]| {
+            let plan = solved([&ring(), sites, &[]], &Hints::default()).unwrap();
+            let of_site = |own: &&Value| {
+                format!("{} {} {}", own[key.replace("id", "site")], own["premises"], own["source"])
+            };
+            let mut all = Vec::from_iter(plan.those("kind", "site").iter().map(of_site));
+            all.sort();
+            (plan.cost, all)
+        };
+        assert_eq!(facts(&split(&all, &mut dice, copy)), facts(&[layer(all)]), "seed {seed}");
+    }
+}
+
+fn count(sites: &[Vec<u8>], exchanges: &[Vec<u8>]) -> Result<usize, String> {
+    solved([&ring(), sites, exchanges], &Hints::default()).map(|own| own.those("kind", "site").len())
+}
+
+#[test]
+fn ids_that_count_the_rows_are_ids_and_may_be_each_tiles_own() {
+    let tile = |all: &[f64], more: Value| {
+        let site = |(&east, id): (_, u32)| {
+            let mut terms = more.clone();
+            terms["id"] = id.into();
+            point([east, -10.0], terms)
+        };
+        layer(all.iter().zip(1..).map(site))
+    };
+    let first = || tile(&[100.0, 200.0], json!({}));
+    assert_eq!(count(&[first(), tile(&[100.2, 200.2], json!({}))], &[]), Ok(2));
+    assert_eq!(count(&[first()], &[tile(&[100.2], json!({}))]), Ok(2));
+    assert_eq!(count(&[first(), tile(&[200.0, 300.0], json!({}))], &[]), Ok(3));
+    let fault = count(&[first(), tile(&[100.0], json!({"premises": 12}))], &[]).unwrap_err();
+    assert!(fault.contains("another `premises`"), "{fault}");
+    let flat = |id: u32| point([100.0, -10.0], json!({"id": id}));
+    assert_eq!(count(&[layer([flat(1)]), layer([flat(2), flat(3)])], &[]), Ok(3));
+}
+
+#[test]
+fn an_exchange_is_known_among_the_sites_by_its_name_and_files_may_not_contradict_each_other() {
+    let hall = |more: Value| {
+        let mut own = point([0.0, -10.0], more);
+        own["properties"]["name"] = "Hall".into();
+        layer([own, point([500.0, -10.0], json!({"name": "Farm"}))])
+    };
+    assert_eq!(count(&[hall(json!({}))], &[hall(json!({}))]), Ok(2));
+    assert!(
+        count(&[hall(json!({"protect": 0})), hall(json!({"protect": 1}))], &[])
+            .unwrap_err()
+            .contains("`protect`")
+    );
+    let exchanges = [hall(json!({"required": 0})), hall(json!({"required": 1}))];
+    assert!(count(&[hall(json!({}))], &exchanges).unwrap_err().contains("`required`"));
+}
+
+#[test]
+fn an_answer_or_a_heading_for_the_sites_leaves_the_exchanges_alone_and_a_tile_may_be_empty() {
+    let columns = Renames::parse(&["premises=flats".into(), "capacity=ports".into()]).unwrap();
+    let hints = Hints { serve: vec!["use!=utility".into()], columns, ..Hints::default() };
+    let home = |east, purpose| point([east, 0.0], json!({"use": purpose, "flats": 3}));
+    let sites = [layer([]), layer([home(100.0, "home"), home(500.0, "utility"), home(900.0, "home")])];
+    let exchange = |east| point([east, 0.0], json!({"use": "utility", "ports": 5}));
+    let exchanges = [layer([exchange(0.0), exchange(1000.0)])];
+    solved([&ring(), &sites, &exchanges], &hints).unwrap().assert_costs(200.0);
+    assert!(solved([&ring(), &sites, &[]], &hints).err().unwrap().contains("no `ports`"));
+    assert!(solved([&ring(), &sites[..1], &exchanges], &hints).err().unwrap().contains("no sites"));
+}
+
+#[test]
+fn an_answer_may_name_its_file() {
+    let duct = |from: f64| layer([line(&[[from, 0.0], [from + 100.0, 0.0]], json!({"vaihe": "k"}))]);
+    let town = Town {
+        roads: lines(&[&[[0., 0.], [300., 0.]]]),
+        sites: sites(&[[0., 0.], [300., 0.]]),
+        ..Town::default()
+    };
+    let (town, files) =
+        (answered(town, &["built a.json:vaihe=k", "built b.json:vaihe!=k"]), [duct(0.0), duct(100.0)]);
+    let imported = Import { existing: named(&files), ..town.request() }.run(&Budget::unlimited()).unwrap();
+    Solved::new(imported.file).assert_costs(200.0);
+}
