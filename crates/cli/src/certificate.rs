@@ -1,12 +1,12 @@
 //! Certificate files: writing one from a local search or from a fleet.
 
+use crate::output::Destination;
 use crate::progress::Line;
 use anyhow::{Context, Result};
 use api::{Client, Collection, ErrorKind};
 use search::Archive;
 use std::fs::File;
 use std::io::{Seek, SeekFrom, Write};
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -36,14 +36,14 @@ pub fn size(text: &str) -> Result<u64, &'static str> {
 
 /// A certificate in the making. Its start is known only at the end, so the fragments wait in another file.
 pub struct Draft {
-    path: PathBuf,
+    path: Destination,
     fragments: File,
     pub archive: Archive,
 }
 
 impl Draft {
-    pub fn new(path: &Path, fragments: File, limit: u64) -> Result<Self> {
-        Ok(Self { path: path.to_owned(), archive: Archive::new(fragments.try_clone()?, limit), fragments })
+    pub fn new(path: &Destination, fragments: File, limit: u64) -> Result<Self> {
+        Ok(Self { path: path.clone(), archive: Archive::new(fragments.try_clone()?, limit), fragments })
     }
 
     pub fn finish(&self, preamble: Option<Vec<u8>>) -> Result<()> {
@@ -58,7 +58,7 @@ impl Draft {
 }
 
 /// Each peer's certificate is its own, so if the peer fails, another starts afresh.
-pub async fn download(client: &Client, job: &str, path: &Path, line: &Line) -> Result<()> {
+pub async fn download(client: &Client, job: &str, path: &Destination, line: &Line) -> Result<()> {
     let mut attempts = 1..ATTEMPTS;
     loop {
         client.collect_certificate(job).await?;
@@ -74,7 +74,7 @@ pub async fn download(client: &Client, job: &str, path: &Path, line: &Line) -> R
     }
 }
 
-async fn download_from(peer: &Client, job: &str, path: &Path, line: &Line) -> Result<()> {
+async fn download_from(peer: &Client, job: &str, path: &Destination, line: &Line) -> Result<()> {
     loop {
         let collection = peer.collect_certificate(job).await?;
         line.update(collection.to_string());

@@ -1,17 +1,51 @@
 //! Files that a command writes.
 
-use anyhow::{Context, Result, bail, ensure};
+use crate::seal::{Kind, Seal};
+use anyhow::{Context, Result, ensure};
 use durable::{Draft, folder_of};
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ops::Deref;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::SystemTime;
 
 const BUFFER_BYTES: usize = 1 << 18;
 
+/// Where an output goes, and what it is.
+#[derive(Clone)]
+pub struct Destination {
+    path: PathBuf,
+    kind: Kind,
+    /// The old file there, once it has been found to be replaceable.
+    passed: Arc<OnceLock<(u64, u64, u64, i64, i64)>>,
+}
+
+impl Destination {
+    pub fn new(path: PathBuf, kind: Kind) -> Self {
+        Self { path, kind, passed: Arc::default() }
+    }
+
+    pub fn moved_to(&self, path: PathBuf) -> Self {
+        Self::new(path, self.kind)
+    }
+}
+
+impl Deref for Destination {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.path
+    }
+}
+
 /// Refuses, before any work is done, outputs that cannot be written or that would destroy an input, each other or the user's own data.
-pub fn ensure_usable<'a>(outputs: impl IntoIterator<Item = &'a PathBuf>, inputs: &[&PathBuf]) -> Result<()> {
+pub fn ensure_usable<'a>(
+    outputs: impl IntoIterator<Item = &'a Destination>,
+    inputs: &[&PathBuf],
+) -> Result<()> {
     let mut places = HashSet::new();
     for output in outputs {
         let folder = folder_of(output);
@@ -27,15 +61,40 @@ pub fn ensure_usable<'a>(outputs: impl IntoIterator<Item = &'a PathBuf>, inputs:
     Ok(())
 }
 
-fn ensure_replaceable(path: &Path) -> Result<()> {
-    ensure_closed(path)?;
-    match (!is_stream(path)).then(|| maps::gis::write::what_else_is_in(path)).flatten() {
-        Some(what) => bail!(
-            "{} holds {what}, which would be lost. Give another name, or delete it first",
-            path.display()
-        ),
-        None => Ok(()),
+/// Only an empty file is, or an unchanged output of the same kind.
+fn ensure_replaceable(output: &Destination) -> Result<()> {
+    ensure_closed(output)?;
+    let Some(state) = output.metadata().ok().filter(|old| old.len() > 0 && !is_stream(output)) else {
+        return Ok(());
+    };
+    // A country's plan is read once, though this is asked before the solve and after it.
+    let state = (state.dev(), state.ino(), state.len(), state.ctime(), state.ctime_nsec());
+    if output.passed.get() != Some(&state) {
+        let name = || output.display().to_string();
+        let file = File::open(&output.path).with_context(name)?;
+        ensure!(
+            Seal::of(output.kind, &file).with_context(name)?.is_on(&file),
+            "{} holds something other than an unchanged {} of Gridwise's, which would be lost. Give another name, or delete it first",
+            name(),
+            output.kind.noun()
+        );
+        // A file's clock may tick as seldom as every two seconds.
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+        let _ = (now > state.3 + 2).then(|| output.passed.set(state));
     }
+    Ok(())
+}
+
+/// An earlier output that this run has nothing in place of.
+pub fn remove(output: &Destination) -> Result<()> {
+    ensure_replaceable(output)?;
+    if let Some(place) = place_of(output).filter(|_| output.is_file()) {
+        // A folder that may not be written may still have a file that may.
+        fs::remove_file(place)
+            .or_else(|_| fs::write(&output.path, ""))
+            .with_context(|| output.display().to_string())?;
+    }
+    Ok(())
 }
 
 /// SQLite lays a log that it finds beside a GeoPackage over it, whichever file of that name the log was made for.
@@ -56,14 +115,17 @@ pub fn ensure_closed(path: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn write(path: &Path, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
+pub fn write(path: &Destination, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
     let output = Output::create(path)?;
     buffered(output.file(), |out| fill(out)).with_context(|| path.display().to_string())?;
     output.finish()
 }
 
 /// For a format whose head is written last. A pipe gets it once it is whole.
-pub fn write_seeking(path: &Path, fill: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>) -> Result<()> {
+pub fn write_seeking(
+    path: &Destination,
+    fill: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>,
+) -> Result<()> {
     let output = Output::create(path)?;
     let written = match &output.way {
         Way::Stream(stream) => tempfile::tempfile().and_then(|mut spool| {
@@ -84,7 +146,7 @@ fn buffered(file: &File, fill: impl FnOnce(&mut BufWriter<&File>) -> io::Result<
 
 /// A file in the making. The old one of its name stays until this one is whole and synced.
 pub struct Output {
-    path: PathBuf,
+    path: Destination,
     way: Way,
 }
 
@@ -97,8 +159,8 @@ enum Way {
 }
 
 impl Output {
-    pub fn create(path: &Path) -> Result<Self> {
-        Ok(Self { path: path.into(), way: Way::to(path).with_context(|| path.display().to_string())? })
+    pub fn create(path: &Destination) -> Result<Self> {
+        Ok(Self { path: path.clone(), way: Way::to(path).with_context(|| path.display().to_string())? })
     }
 
     pub fn file(&self) -> &File {
@@ -111,20 +173,28 @@ impl Output {
     pub fn finish(mut self) -> Result<()> {
         // A solve may have taken hours.
         ensure_replaceable(&self.path)?;
-        let outcome = match &mut self.way {
-            Way::Replace(draft) => match draft.commit() {
-                // It is mounted by itself, as in a container, or is another user's in a shared folder.
-                Err(error)
-                    if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::PermissionDenied) =>
-                {
-                    overwrite(&self.path, draft.file())
+        self.put_in_place().with_context(|| self.path.display().to_string())
+    }
+
+    fn put_in_place(&mut self) -> io::Result<()> {
+        let seal = |file: &File| Seal::of(self.path.kind, file);
+        match &mut self.way {
+            Way::Replace(draft) => {
+                let seal = seal(draft.file())?;
+                seal.put_on(draft.file());
+                match draft.commit() {
+                    // It is mounted by itself, as in a container, or is another user's in a shared folder.
+                    Err(error)
+                        if matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::PermissionDenied) =>
+                    {
+                        overwrite(&self.path, draft.file(), &seal)
+                    }
+                    outcome => outcome,
                 }
-                outcome => outcome,
-            },
-            Way::Spool(file) => overwrite(&self.path, file),
+            }
+            Way::Spool(file) => overwrite(&self.path, file, &seal(file)?),
             Way::Stream(file) => sync_if_regular(file),
-        };
-        outcome.with_context(|| self.path.display().to_string())
+        }
     }
 }
 
@@ -171,7 +241,7 @@ fn place_of(path: &Path) -> Option<PathBuf> {
 }
 
 /// The last resort, for a file that cannot be replaced. It is first given its room, so a full disk leaves it as it was.
-fn overwrite(path: &Path, mut contents: &File) -> io::Result<()> {
+fn overwrite(path: &Path, mut contents: &File, seal: &Seal) -> io::Result<()> {
     let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
     let (old, new) = (file.seek(SeekFrom::End(0))?, contents.metadata()?.len());
     io::copy(&mut io::repeat(0).take(new.saturating_sub(old)), &mut file)
@@ -181,6 +251,7 @@ fn overwrite(path: &Path, mut contents: &File) -> io::Result<()> {
     file.rewind()?;
     io::copy(&mut contents, &mut file)?;
     file.set_len(new)?;
+    seal.put_on(&file);
     file.sync_all()
 }
 
@@ -203,10 +274,4 @@ fn file_id(path: &Path) -> Option<(u64, u64)> {
         .ok()
         .filter(|metadata| metadata.is_file())
         .map(|metadata| (metadata.dev(), metadata.ino()))
-}
-
-/// Where Gridwise keeps one kind of file for this user: under the XDG `variable`, or else at `default` in the home.
-pub fn user_directory(variable: &str, default: &str) -> Option<PathBuf> {
-    let chosen = std::env::var_os(variable).filter(|path| !path.is_empty()).map(PathBuf::from);
-    Some(chosen.or_else(|| Some(std::env::home_dir()?.join(default)))?.join("gridwise"))
 }

@@ -4,6 +4,8 @@ use crate::bill::show_bill;
 use crate::exit::Exit;
 use crate::formats;
 use crate::map::{Drawn, Map, Tree};
+use crate::output::Destination;
+use crate::seal::Kind;
 use crate::{output, show};
 use anyhow::{Context, Result, bail, ensure};
 use api::Answer;
@@ -14,7 +16,7 @@ use maps::plan::{Assumptions, Bill, Catalogue, Country, Detail, Outlook, Plan};
 use maps::{Atlas, Budget};
 use peer::loader::Loaded;
 use std::io::stdout;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 const NO_ROOM: &str = "the memory ran out while the plan was drawn, so its bill and files are missing or old. \
                        `gridwise plan` makes them from an answer in JSON";
@@ -27,32 +29,32 @@ const MOST_SITES_OF_SHAPEFILES: u64 = 5_000_000;
 #[derive(Clone, clap::Args)]
 pub struct PlanFiles {
     /// Write the plan as a GeoPackage, with the layers cables, sites, report, bill and about
-    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOPACKAGE))]
-    gpkg: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOPACKAGE, Kind::Plan))]
+    gpkg: Option<Destination>,
 
     /// Write the plan as one GeoJSON file: a line a cable, and a named point a site
-    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOJSON))]
-    geojson: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOJSON, Kind::Plan))]
+    geojson: Option<Destination>,
 
     /// Write the plan as one GeoParquet file, with the same features
-    #[arg(long, visible_alias = "geoparquet", value_name = "OUT", value_parser = formats::named(formats::PARQUET))]
-    parquet: Option<PathBuf>,
+    #[arg(long, visible_alias = "geoparquet", value_name = "OUT", value_parser = formats::named(formats::PARQUET, Kind::Plan))]
+    parquet: Option<Destination>,
 
     /// Write the plan as Shapefiles in one .zip, with the bill. Their headings are cut to ten letters
-    #[arg(long, visible_aliases = ["shapefile", "shp"], value_name = "OUT", value_parser = formats::named(formats::ARCHIVE))]
-    shapefiles: Option<PathBuf>,
+    #[arg(long, visible_aliases = ["shapefile", "shp"], value_name = "OUT", value_parser = formats::named(formats::ARCHIVE, Kind::Plan))]
+    shapefiles: Option<Destination>,
 
     /// Write cables.geojson, sites.geojson, report.geojson, bill.csv and any equipment.geojson into this folder
     #[arg(long, value_name = "DIR", value_parser = PathBufValueParser::new().map(Layers::in_folder))]
     layers: Option<Layers>,
 
     /// Write the plan as .csv or .xlsx: one row a cable
-    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::SHEET))]
-    csv: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::SHEET, Kind::Plan))]
+    csv: Option<Destination>,
 
     /// Write the bill of materials as .csv or .xlsx: metres, rate and cost by tariff and by exchange, the cost of a site served, and the revenue won and forgone
-    #[arg(long, visible_alias = "bom", value_name = "OUT", value_parser = formats::named(formats::SHEET))]
-    bill: Option<PathBuf>,
+    #[arg(long, visible_alias = "bom", value_name = "OUT", value_parser = formats::named(formats::SHEET, Kind::Bill))]
+    bill: Option<Destination>,
 
     /// Cut the plan into phases with these budgets, each of which builds on the last. The last budget repeats
     #[arg(long, value_name = "AMOUNT[,...]")]
@@ -94,19 +96,21 @@ pub struct PlanFiles {
 #[derive(Clone)]
 struct Layers {
     folder: PathBuf,
-    files: [PathBuf; 5],
+    files: [Destination; 5],
 }
 
 impl Layers {
     fn in_folder(folder: PathBuf) -> Self {
         let files = ["cables.geojson", "sites.geojson", "report.geojson", "bill.csv", "equipment.geojson"]
-            .map(|name| folder.join(name));
+            .map(|name| {
+                Destination::new(folder.join(name), if name == "bill.csv" { Kind::Bill } else { Kind::Plan })
+            });
         Self { folder, files }
     }
 }
 
 impl PlanFiles {
-    pub fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+    pub fn paths(&self) -> impl Iterator<Item = &Destination> {
         // A folder that has yet to be made holds nothing that could be lost.
         let layers =
             self.layers.iter().filter(|layers| layers.folder.is_dir()).flat_map(|layers| &layers.files);
@@ -122,14 +126,14 @@ impl PlanFiles {
         if let Some(path) = self.paths().find(|path| output::is_stream(path)) {
             bail!("{} is no plain file, and each of several targets needs a file of its own", path.display());
         }
-        let rename = |path: &PathBuf| {
+        let rename = |path: &Path| {
             let mut name = path.file_stem().unwrap_or_default().to_owned();
             name.push(format!("-{label}"));
             path.with_file_name(name).with_added_extension(path.extension().unwrap_or_default())
         };
         let [gpkg, geojson, parquet, shapefiles, csv, bill] =
             [&self.gpkg, &self.geojson, &self.parquet, &self.shapefiles, &self.csv, &self.bill]
-                .map(|path| path.as_ref().map(rename));
+                .map(|path| path.as_ref().map(|own| own.moved_to(rename(own))));
         let layers = self.layers.as_ref().map(|layers| Layers::in_folder(rename(&layers.folder)));
         Ok(Self { gpkg, geojson, parquet, shapefiles, csv, bill, layers, ..self.clone() })
     }
@@ -239,12 +243,12 @@ impl PlanFiles {
             self.optical_reach.is_none() || atlas.is_geographic(),
             "--optical-reach needs an instance that was imported"
         );
-        let folder = self.layers.as_ref().map(|layers| &layers.folder);
+        let folder = self.layers.as_ref().map(|layers| layers.folder.as_path());
         for (flag, path) in [
-            ("gpkg", self.gpkg.as_ref()),
-            ("geojson", self.geojson.as_ref()),
-            ("parquet", self.parquet.as_ref()),
-            ("shapefiles", self.shapefiles.as_ref()),
+            ("gpkg", self.gpkg.as_deref()),
+            ("geojson", self.geojson.as_deref()),
+            ("parquet", self.parquet.as_deref()),
+            ("shapefiles", self.shapefiles.as_deref()),
             ("layers", folder),
         ] {
             ensure!(path.is_none() || atlas.has_coordinates(), "--{flag} needs an instance with coordinates");
@@ -351,7 +355,7 @@ impl PlanFiles {
             .iter()
             .try_for_each(|path| output::write_seeking(path, |out| plan.write_geopackage(out)))?;
         self.geojson.iter().try_for_each(|path| output::write(path, |out| plan.write_geojson(out)))?;
-        let write_bill = |path: &PathBuf| formats::write_sheet(path, &plan.bill.layer());
+        let write_bill = |path: &Destination| formats::write_sheet(path, &plan.bill.layer());
         self.bill.iter().try_for_each(write_bill)?;
         self.parquet.iter().try_for_each(|path| output::write(path, |out| plan.write_geoparquet(out)))?;
         self.csv.iter().try_for_each(|path| formats::write_sheet(path, &plan.sheet()))?;
@@ -359,6 +363,9 @@ impl PlanFiles {
             return Ok(());
         };
         write_bill(bill)?;
+        if plan.equipment.is_none() {
+            output::remove(equipment)?;
+        }
         [(cables, &plan.cables as &dyn Table), (sites, &plan.sites), (report, &plan.report)]
             .into_iter()
             .chain(plan.equipment.as_ref().map(|layer| (equipment, layer as _)))

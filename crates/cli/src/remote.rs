@@ -86,7 +86,7 @@ impl Remote {
 
 /// Where the revoked machines that a command has heard of are kept for the next.
 pub fn revoked_machines() -> Option<PathBuf> {
-    Some(crate::output::user_directory("XDG_STATE_HOME", ".local/state")?.join("revoked-machines"))
+    Some(crate::home::user_directory("XDG_STATE_HOME", ".local/state")?.join("revoked-machines"))
 }
 
 impl Session {

@@ -27,5 +27,5 @@ pub fn is_job_id(text: &str) -> bool {
 }
 
 fn directory() -> Option<PathBuf> {
-    Some(crate::output::user_directory("XDG_CACHE_HOME", ".cache")?.join("seen"))
+    Some(crate::home::user_directory("XDG_CACHE_HOME", ".cache")?.join("seen"))
 }

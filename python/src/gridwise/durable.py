@@ -13,7 +13,7 @@ def replace(path: Path, parts: Iterable[bytes]) -> None:
 
 
 @contextmanager
-def replacing(path: Path, parts: Iterable[bytes]) -> Iterator[None]:
+def replacing(path: Path, parts: Iterable[bytes]) -> Iterator[Path]:
     """The new file is synced before the block, and takes its name after it."""
     draft = path.with_name(f".gridwise-{secrets.token_hex(8)}.draft")
     try:
@@ -22,7 +22,7 @@ def replacing(path: Path, parts: Iterable[bytes]) -> Iterator[None]:
                 file.write(part)
             file.flush()
             os.fsync(file.fileno())
-        yield
+        yield draft
         draft.replace(path)
     finally:
         draft.unlink(missing_ok=True)

@@ -81,7 +81,7 @@ def solve(
     head = instance.start(start)
 
     def run(written: Written) -> Answer:
-        files = None if certificate is None else Certificate.begin(certificate, written.file)
+        files = None if certificate is None else Certificate.begin(certificate, written.file, on.binary if isinstance(on, Local) else "")
         if not isinstance(on, Fleet):
             return written.in_own_numbers((on or Local()).run(head + written.file, written.name, options, progress, files))
         if resume is None:

@@ -21,6 +21,7 @@ from .errors import GridwiseError, Infeasible
 from .fleet import Fleet
 from .instance import Edge
 from .local import Local
+from .outputs import Output
 from .planning import Point, as_flags, curve
 from .scaled import Written
 from .weights import as_decimal, ensure_amount, is_decimal
@@ -221,6 +222,9 @@ class Study:
         title = self._path(name, "stp").stem
         if may_be_rounded or (self._graph and self._graph.may_be_rounded):
             options["round"] = "auto"
+        kept = self._kept(title)
+        for output, contents in zip(kept, [file, None], strict=False):
+            output.ensure_free(contents)
         answer: Answer
         if isinstance(on, Fleet):
             answer = on.follow(on.submit(file, title, options), None, None)
@@ -235,9 +239,9 @@ class Study:
             if " EOF" in note:
                 warnings.warn(note, stacklevel=5)
         durable.replace(self._path(name, "json"), [answer["text"]])
-        if self._folder:
-            with durable.replacing(self._folder / f"{title}.json", [answer["text"]]):
-                durable.replace(self._folder / f"{title}.stp", [file])
+        if kept:
+            with kept[1].replacing(answer["text"]), kept[0].replacing(file):
+                pass
         first = self.plans[0].name if self.plans else name
         # With --csv, two plans make a table too.
         *_, row = self._ask("compare", self._path(first, "json"), self._path(name, "json"), "--csv", Path(self._scratch.name, "table.csv"))
@@ -259,6 +263,13 @@ class Study:
         )
         self.plans.append(plan)
         return plan
+
+    def _kept(self, title: str) -> list[Output]:
+        """The instance and the answer in the `folder`, if there is one."""
+        if not self._folder:
+            return []
+        program = self._program.binary
+        return [Output(self._folder / f"{title}.stp", "job", program), Output(self._folder / f"{title}.json", "answer", program)]
 
     def _ask(self, *arguments: str | Path) -> list[dict[str, Any]]:
         code, printed, complaint = self._program.call([*arguments, "--json"])

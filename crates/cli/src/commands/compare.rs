@@ -1,6 +1,8 @@
 use crate::exit::Exit;
 use crate::formats;
 use crate::layers::Opened;
+use crate::output::Destination;
+use crate::seal::Kind;
 use crate::{input, output, show};
 use anyhow::{Context, Result, ensure};
 use api::Edge;
@@ -25,20 +27,20 @@ pub struct Args {
     plans: Vec<PathBuf>,
 
     /// Write the table of plans as CSV
-    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"], value_parser = formats::named(formats::SHEET))]
-    csv: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"], value_parser = formats::named(formats::SHEET, Kind::Comparison))]
+    csv: Option<Destination>,
 
     /// Plot their spend against the sites that they serve, as SVG
-    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"], value_parser = formats::named(formats::PLOT))]
-    plot: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", conflicts_with_all = ["geojson", "gpkg"], value_parser = formats::named(formats::PLOT, Kind::Comparison))]
+    plot: Option<Destination>,
 
     /// Write a map whose features each have a `change`: added, dropped or kept
-    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOJSON))]
-    geojson: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOJSON, Kind::Comparison))]
+    geojson: Option<Destination>,
 
     /// The same as a GeoPackage, with the table
-    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOPACKAGE))]
-    gpkg: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::GEOPACKAGE, Kind::Comparison))]
+    gpkg: Option<Destination>,
 
     /// Print the table as JSON
     #[arg(long)]

@@ -1,9 +1,11 @@
 use crate::exit::Exit;
+use crate::formats;
+use crate::output::Destination;
+use crate::seal::Kind;
 use anyhow::{Result, ensure};
 use clap::value_parser;
 use maps::generate::Recipe;
 use std::io::Write;
-use std::path::PathBuf;
 
 /// Invent a map: towns of uneven density, roads, ducts and flat tariffs. The same flags give the same file
 #[derive(clap::Args)]
@@ -31,8 +33,8 @@ pub struct Args {
     protect: Option<usize>,
 
     /// The instance file to write [default: standard output]
-    #[arg(short, long, value_name = "FILE")]
-    output: Option<PathBuf>,
+    #[arg(short, long, value_name = "FILE", value_parser = formats::named(formats::INSTANCE, Kind::Instance))]
+    output: Option<Destination>,
 }
 
 fn count_or_all(text: &str) -> Result<usize, std::num::ParseIntError> {

@@ -2,7 +2,9 @@ use crate::exit::Exit;
 use crate::formats;
 use crate::layers::{self, Opened};
 use crate::output;
+use crate::output::Destination;
 use crate::progress::Line;
+use crate::seal::Kind;
 use anyhow::{Context, Result};
 use indicatif::MultiProgress;
 use maps::gis::{Dataset, Fields, write};
@@ -24,8 +26,8 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 #[command(group(clap::ArgGroup::new("network").args(["roads", "towns"]).required(true)))]
 pub struct Args {
     /// The instance file to write
-    #[arg(short, long, value_name = "FILE", value_parser = formats::named(formats::INSTANCE))]
-    output: PathBuf,
+    #[arg(short, long, value_name = "FILE", value_parser = formats::named(formats::INSTANCE, Kind::Instance))]
+    output: Destination,
 
     /// `stp` is SteinLib's text. `pieces` is binary, an eighth of the size and far quicker to read [default: pieces from a
     /// million edges, which is about 200,000 premises]
@@ -159,8 +161,8 @@ struct Roads {
     transit: bool,
 
     /// Where to write what was skipped, joined or out of reach, as .geojson or .gpkg [default: beside the instance]
-    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::MAP))]
-    report: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::MAP, Kind::Report))]
+    report: Option<Destination>,
 }
 
 #[derive(clap::Args)]
@@ -188,7 +190,10 @@ struct Towns {
 pub fn run(args: Args) -> Result<Exit> {
     peer::Allocator::suit_maps();
     let Args { roads, towns, output, .. } = &args;
-    let report = roads.report.clone().unwrap_or_else(|| output.with_extension("report.geojson"));
+    let report = roads
+        .report
+        .clone()
+        .unwrap_or_else(|| Destination::new(output.with_extension("report.geojson"), Kind::Report));
     let inputs = [&towns.towns, &towns.routes, &roads.tariffs, &args.avoid, &roads.barriers];
     let several = [&roads.roads, &roads.sites, &roads.exchanges, &args.existing].into_iter().flatten();
     let inputs: Vec<_> =
@@ -210,6 +215,8 @@ pub fn run(args: Args) -> Result<Exit> {
             false => output::write(&report, |out| write::geojson(&head, &[layer], out))?,
         }
         eprintln!("{}: {} findings, each with its place.", report.display(), layer.rows.len());
+    } else {
+        output::remove(&report)?;
     }
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
     if bytes > api::MAX_FILE_BYTES {

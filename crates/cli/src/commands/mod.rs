@@ -37,6 +37,7 @@ mod init;
 mod lab;
 mod machine;
 mod may_wipe;
+mod outputs;
 mod peer;
 mod peers;
 mod plan;
@@ -88,6 +89,7 @@ commands! {
     #[cfg(feature = "lab")]
     Bench => bench,
     Completions => completions,
+    Outputs => outputs,
     #[cfg(feature = "lab")]
     Sim => sim,
 }

@@ -1,12 +1,14 @@
 use crate::exit::Exit;
 use crate::fetch::Fetch;
+use crate::formats;
+use crate::output::Destination;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::remote::{Remote, Session};
+use crate::seal::Kind;
 use crate::{certificate, output};
 use anyhow::{Context, Result};
 use indicatif::MultiProgress;
-use std::path::PathBuf;
 
 /// Print a job's best acknowledged tree
 #[derive(clap::Args)]
@@ -26,8 +28,8 @@ pub struct Args {
     accepts_two_sites: bool,
 
     /// Collect the proof of a job that was submitted with --certify, for `check`
-    #[arg(long, value_name = "OUT")]
-    certificate: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::CERTIFICATE, Kind::Certificate))]
+    certificate: Option<Destination>,
 
     #[command(flatten)]
     plan_files: PlanFiles,

@@ -1,11 +1,14 @@
 use crate::certificate::{Draft, ProofLimit};
 use crate::exit::Exit;
+use crate::formats;
 use crate::input::{Input, Threads};
 use crate::layers::Opened;
 use crate::map::{Map, Tree};
+use crate::output::Destination;
 use crate::plan_files::PlanFiles;
 use crate::progress::Line;
 use crate::saves::{Saves, Saving, Spent};
+use crate::seal::Kind;
 use crate::solving::{Solving, proved_if_free, read_with_start};
 use crate::stop::Stop;
 use crate::{logging, output, show};
@@ -43,8 +46,8 @@ pub struct Args {
     pub(super) plan_files: PlanFiles,
 
     /// Write a proof, for `check`
-    #[arg(long, value_name = "OUT")]
-    pub(super) certificate: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::CERTIFICATE, Kind::Certificate))]
+    pub(super) certificate: Option<Destination>,
 
     #[command(flatten)]
     limit: ProofLimit,
@@ -66,7 +69,7 @@ pub struct Args {
 }
 
 impl Args {
-    pub(super) fn outputs(&self) -> impl Iterator<Item = &PathBuf> {
+    pub(super) fn outputs(&self) -> impl Iterator<Item = &Destination> {
         self.plan_files.paths().chain(&self.certificate)
     }
 }
@@ -91,7 +94,7 @@ pub(super) fn prove(
     file: &Path,
     text: Option<Vec<u8>>,
     start: Option<Opened>,
-    certificate: Option<&PathBuf>,
+    certificate: Option<&Destination>,
     lists_edges: bool,
     deliver: impl FnOnce(Option<&Map>, &Answer, &Input) -> Result<()>,
 ) -> Result<(Exit, Option<Spent>)> {

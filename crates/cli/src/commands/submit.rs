@@ -63,7 +63,8 @@ impl Args {
             bail!("a plan's files need --wait, and one FILE. `gridwise result` writes them for any job");
         };
         self.plan_files.detail()?;
-        let inputs = Vec::from_iter([file, &self.remote.client].into_iter().chain(&self.solving.start));
+        let start = self.solving.start.as_deref().map(|start| crate::layers::split(start).0);
+        let inputs = Vec::from_iter([file, &self.remote.client].into_iter().chain(&start));
         output::ensure_usable(self.plan_files.paths(), &inputs)?;
         (self.solving.start.is_none() && file.is_file()).then(|| text_with_start(file, None)).transpose()
     }

@@ -3,7 +3,9 @@ use crate::exit::Exit;
 use crate::formats;
 use crate::input::{self, Input};
 use crate::layers::Opened;
+use crate::output::Destination;
 use crate::saves::Spent;
+use crate::seal::Kind;
 use crate::solving::read_with_start;
 use crate::{logging, output, show};
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +13,7 @@ use api::{Answer, Status};
 use maps::Budget;
 use maps::plan::{Comparison, Country, Drawing, Passed};
 use maps::variant::{Change, Variant};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 /// Write an instance with one thing changed, and find what that costs
 ///
@@ -21,16 +23,16 @@ use std::path::{Path, PathBuf};
 #[group(skip)]
 pub struct Args {
     /// The variant's file
-    #[arg(short, long, value_name = "OUT", value_parser = formats::named(formats::INSTANCE))]
-    output: PathBuf,
+    #[arg(short, long, value_name = "OUT", value_parser = formats::named(formats::INSTANCE, Kind::Instance))]
+    output: Destination,
 
     /// Solve it too, and show the difference. The original is solved first, unless --start is its own answer or plan
     #[arg(long)]
     solve: bool,
 
     /// Solve it, and write both plans on one map, as .geojson or .gpkg
-    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::MAP))]
-    changes: Option<PathBuf>,
+    #[arg(long, value_name = "OUT", value_parser = formats::named(formats::MAP, Kind::Comparison))]
+    changes: Option<Destination>,
 
     #[command(flatten)]
     original: solve::Args,
@@ -145,7 +147,7 @@ pub fn run(args: Args) -> Result<Exit> {
         true,
         |atlas, answer, input| {
             let delivered = original.plan_files.deliver(atlas, answer, original.json);
-            show_difference(&plan, input, answer, changes.as_deref(), original.json).and(delivered)
+            show_difference(&plan, input, answer, changes.as_ref(), original.json).and(delivered)
         },
     )?;
     // The original's answer is in no file, so `--resume` needs its saves for as long as the variant's.
@@ -180,7 +182,7 @@ fn announce(Variant { imported, origin, words, .. }: &Variant<Vec<u8>>, output: 
     imported.warnings.iter().chain(&imported.obstacle).for_each(|warning| eprintln!("warning: {warning}"));
 }
 
-fn write(path: &Path, front: &[u8], variant: &Variant<Vec<u8>>) -> Result<()> {
+fn write(path: &Destination, front: &[u8], variant: &Variant<Vec<u8>>) -> Result<()> {
     output::write(path, |out| [front, &variant.imported.file].iter().try_for_each(|own| out.write_all(own)))
 }
 
@@ -261,7 +263,7 @@ fn show_difference(
     old: &Drawing,
     input: &Input,
     answer: &Answer,
-    map: Option<&Path>,
+    map: Option<&Destination>,
     as_json: bool,
 ) -> Result<()> {
     let atlas = input.loaded.atlas(&input.bytes)?;

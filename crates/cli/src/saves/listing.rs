@@ -29,8 +29,7 @@ pub struct SavedRun {
 
 impl Place {
     pub(super) fn path(&self) -> Option<PathBuf> {
-        let default =
-            || Some(crate::output::user_directory("XDG_STATE_HOME", ".local/state")?.join("solves"));
+        let default = || Some(crate::home::user_directory("XDG_STATE_HOME", ".local/state")?.join("solves"));
         self.save_dir.clone().or_else(default)
     }
 

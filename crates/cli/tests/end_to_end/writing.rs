@@ -298,6 +298,67 @@ fn an_output_replaces_a_plan_but_no_data_of_the_users() {
 }
 
 #[test]
+fn only_an_unchanged_output_of_the_same_kind_is_replaced() {
+    let desk = furnished();
+    let commands = [
+        "solve q.stp --gpkg",
+        "solve q.stp --geojson",
+        "solve q.stp --parquet",
+        "solve q.stp --shapefiles",
+        "solve q.stp --csv",
+        "solve q.stp --bill",
+        "solve q.stp --certificate",
+        "import --towns towns.csv --routes routes.csv -o",
+        "generate --towns 9 -o",
+    ];
+    for (number, command) in commands.iter().enumerate() {
+        let run = |name: &str| desk.run(&format!("{command} {name}"));
+        let own = format!("output-{number}");
+        desk.write(&own, "");
+        run(&own).exits(0);
+        let bytes = fs::read(desk.path(&own)).unwrap();
+        // A copy has no extended attribute.
+        desk.write("copy", &bytes);
+        run("copy").exits(0);
+        let mut flipped = bytes.clone();
+        flipped[bytes.len() / 2] ^= 1;
+        for foreign in [flipped, [&bytes[..], b"\n"].concat(), format!("Premises\n\n{TOWNS}").into()] {
+            desk.write("foreign", &foreign);
+            run("foreign").complains(2, "which would be lost");
+            assert_eq!(fs::read(desk.path("foreign")).unwrap(), foreign, "{command}");
+        }
+    }
+    desk.run("solve q.stp --certificate output-0").complains(2, "an unchanged certificate");
+    desk.run("solve q.stp --bill output-4").complains(2, "an unchanged bill");
+    desk.run("solve q.stp --certificate other.stp").complains(2, "that name would be false");
+}
+
+#[test]
+fn a_start_that_names_its_layer_is_an_input_too() {
+    let fleet = Fleet::stopped("a");
+    furnish(&fleet.desk);
+    fleet.desk.run("solve q.stp --gpkg plan.gpkg").exits(0);
+    for command in ["solve".into(), format!("submit --wait --client client.toml --peer {}", fleet.api(0))] {
+        fleet.desk.run(&format!("{command} q.stp --start plan.gpkg:cables --gpkg plan.gpkg")).complains(2, "is an input");
+    }
+}
+
+#[test]
+fn no_file_of_an_earlier_run_stays_beside_a_success() {
+    let desk = Desk::new();
+    desk.write("roads.csv", "wkt\n\"LINESTRING(9 50,9.004 50)\"\n");
+    desk.write("sites.csv", "id,lat,lon,source\nx,49.9999,9.001,1\nhouse,50.0001,9.003,\n");
+    desk.write("kit.csv", "kind,capacity,price\ncabinet,96,2200\nsplitter,32,150\ncable,12,1\n");
+    desk.run("import --roads roads.csv --sites sites.csv -o q.stp").exits(0);
+    desk.run("solve q.stp --layers plan --equipment kit.csv").exits(0);
+    let stale = || ["plan/equipment.geojson", "q.report.geojson"].map(|name| desk.path(name).exists());
+    assert_eq!(stale(), [true; 2]);
+    desk.run("import --towns sites.csv -o q.stp").exits(0);
+    desk.run("solve q.stp --layers plan").exits(0);
+    assert_eq!(stale(), [false; 2]);
+}
+
+#[test]
 fn an_output_is_what_its_name_says() {
     let desk = furnished();
     for words in ["--gpkg x.shp", "--geojson x.gpkg", "--csv x.XLS", "--bill q.stp"] {

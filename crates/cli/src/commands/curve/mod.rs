@@ -4,8 +4,10 @@ use crate::bill::show_bill;
 use crate::exit::Exit;
 use crate::formats;
 use crate::input::{self, Input, Threads};
+use crate::output::Destination;
 use crate::plan_files::PlanFiles;
 use crate::remote::{self, Remote};
+use crate::seal::Kind;
 use crate::solving::Verifying;
 use crate::stop::Stop;
 use crate::{output, show};
@@ -48,12 +50,12 @@ pub struct Args {
     points: usize,
 
     /// Write the table as CSV
-    #[arg(long = "csv", value_name = "OUT", value_parser = formats::named(formats::SHEET))]
-    table: Option<PathBuf>,
+    #[arg(long = "csv", value_name = "OUT", value_parser = formats::named(formats::SHEET, Kind::Curve))]
+    table: Option<Destination>,
 
     /// Write the plot as SVG
-    #[arg(long, visible_alias = "plot", value_name = "OUT", value_parser = formats::named(formats::PLOT))]
-    svg: Option<PathBuf>,
+    #[arg(long, visible_alias = "plot", value_name = "OUT", value_parser = formats::named(formats::PLOT, Kind::Curve))]
+    svg: Option<Destination>,
 
     /// Print a line of JSON for each plan. Those for targets are the last
     #[arg(long)]

@@ -16,8 +16,8 @@ use std::io::{self, Seek, Write};
 
 const WGS_84: i32 = 4326;
 const CARTESIAN: i32 = -1;
-/// Of every layer, so that the same plan always gives the same bytes. A GIS that edits one moves it.
-pub const LAST_CHANGE: &str = "2000-01-01T00:00:00.000Z";
+/// Of every layer, so that the same plan always gives the same bytes.
+const LAST_CHANGE: &str = "2000-01-01T00:00:00.000Z";
 
 const SCHEMA: &str = "
     PRAGMA application_id = 0x47504B47; PRAGMA user_version = 10200;

@@ -21,7 +21,7 @@ use std::sync::Arc;
 const ROWS_PER_GROUP: usize = 1 << 16;
 /// No other column has this heading.
 const SHAPE: &str = "geom";
-pub const WRITER: &str = "gridwise";
+const WRITER: &str = "gridwise";
 
 /// The fields of `head` go into its metadata.
 pub fn geoparquet(

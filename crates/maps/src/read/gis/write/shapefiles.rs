@@ -18,7 +18,7 @@ use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
 
 /// Of the archive.
-pub const COMMENT: &str = "gridwise";
+const COMMENT: &str = "gridwise";
 const MOST_LETTERS: usize = 10;
 const MOST_TEXT_BYTES: usize = 254;
 /// Of one .shp or .dbf.
