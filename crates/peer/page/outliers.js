@@ -34,6 +34,9 @@ function table({ kind, sites, count }) {
 
 export async function showOutliers() {
   const own = ++turn;
-  const tables = (await ask("outliers")).filter(({ count }) => count > 0).map(table);
+  const tables = await ask("outliers").then(
+    (all) => all.filter(({ count }) => count > 0).map(table),
+    (error) => [element("small", {}, `That failed: ${error.message}.`)],
+  );
   if (own === turn) lists.replaceChildren(...(tables.length > 0 ? tables : [element("small", {}, "There are none.")]));
 }

@@ -108,5 +108,7 @@ export function showChanges({ table, added_sites, dropped_sites, difference }) {
     margin_change != null && `${change(spent_change)} in spend, ${change(margin_change)} in margin`,
     cost_change != null && same_revenues && `${change(cost_change)} in cost`,
   ].filter(Boolean);
-  write(find("#difference"), parts.length ? `${parts.join(", ")}, ${proved ? "proved" : hedge}.` : "");
+  // So a site that is lost does not pass for a saving.
+  const loss = dropped_sites.length > 0 ? `${count(dropped_sites.length, "site")} no longer served: ` : "";
+  write(find("#difference"), parts.length ? `${loss}${parts.join(", ")}, ${proved ? "proved" : hedge}.` : "");
 }

@@ -35,8 +35,8 @@ export async function showVariants(job, jobs) {
   const planned = jobs.filter((each) => each.answer?.cost != null).toReversed();
   const own = job ? relatives(job, planned) : [];
   find("#show-variants").hidden = planned.length < 2 || own.length === 0;
-  if (!dialog.open) everyJob.checked = own.length < 2;
-  const asked = everyJob.checked ? "every job" : job?.job;
+  if (!dialog.open) everyJob.checked = false;
+  const asked = `${job?.job} ${everyJob.checked}`;
   if (asked !== subject) clear();
   subject = asked;
   const candidates = everyJob.checked ? planned : own;
@@ -45,14 +45,15 @@ export async function showVariants(job, jobs) {
   isLoading = true;
   write(find("#variants-lag"), latest ? "These figures are a step behind the jobs." : "Loading…");
   try {
-    // The others are held against the first.
-    const members = everyJob.checked ? planned : await family(job, own);
-    const listed = await withBestFirst(members.toSorted((one, other) => !!origin(one) - !!origin(other)));
+    // Its variants are held against the first. Another map's cost is no change from that.
+    const members = job ? await family(job, own) : [];
+    const kin = members.length > 0 ? await withBestFirst(members.toSorted((one, other) => !!origin(one) - !!origin(other))) : [];
+    const listed = [...kin, ...(everyJob.checked ? planned.filter((each) => !kin.includes(each)) : [])];
     const table = await api.json(`watch/variants?jobs=${listed.map((each) => each.job)}`, { seconds: 600 });
     if (asked !== subject) return;
     [latest, loaded] = [table, version];
     write(find("#variants-error"), "");
-    draw(listed);
+    draw(listed, kin.length);
   } catch (error) {
     clear();
     write(find("#variants-error"), `That failed: ${error.message}.`);
@@ -62,7 +63,7 @@ export async function showVariants(job, jobs) {
   }
 }
 
-function draw(listed) {
+function draw(listed, kin) {
   const amounts = Object.keys(AMOUNTS).filter((key) => latest.table.some((row) => row[key] != null));
   const changes = latest.table.some((row) => row.margin_change != null) ? Object.keys(CHANGES) : ["cost_change"];
   const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
@@ -70,9 +71,11 @@ function draw(listed) {
   const row = (figures, index) => {
     const link = element("a", { href: `#job=${listed[index].job}`, onclick: () => dialog.close() });
     link.append(`${index + 1}: ${figures.name}`);
-    const doubt = figures.proved ? "" : ", unproved";
+    // With no revenue to forgo, a site that is left out looks like a saving.
+    const fewer = figures.margin == null ? latest.table[0].sites_served - (figures.sites_served ?? Number.POSITIVE_INFINITY) : 0;
+    const doubt = (fewer > 0 ? `, with ${format.count(fewer, "site")} fewer` : "") + (figures.proved ? "" : ", unproved");
     // With other revenues, a lower cost may only forgo less.
-    const isKnown = (key) => index > 0 && figures[key] != null && (key !== "cost_change" || figures.same_revenues !== false);
+    const isKnown = (key) => index > 0 && index < kin && figures[key] != null && (key !== "cost_change" || figures.same_revenues !== false);
     const change = (key) => (isKnown(key) ? format.signed(figures[key], column(key)) + doubt : "");
     const numbers = amounts.map((key) => column(key)(figures[key]));
     return line("td", [link, format.status({ answer: figures }).label, ...numbers, ...changes.map(change)]);

@@ -20,7 +20,7 @@ export function clearLabels() {
 /** `locate` takes a place of the map to the plan's plane. */
 export async function showLabels(map, locate) {
   const [own, view] = [++turn, map.getBounds()];
-  const names = await ask("names", boxOf([view.getSouthWest(), view.getNorthEast()].map(locate)), tileZoom(map));
+  const names = await ask("names", boxOf([view.getSouthWest(), view.getNorthEast()].map(locate)), tileZoom(map)).catch(() => []);
   if (own !== turn) return;
   clearLabels();
   const taken = [];

@@ -55,15 +55,14 @@ export function hideTooltip() {
 
 /** `locate` takes a place of the map to the plan's plane. */
 export function followPointer(map, locate) {
-  const pick = ({ lngLat }) => ask("pick", locate(lngLat), HOVER_PIXELS / WORLD_PIXELS / 2 ** map.getZoom(), tileZoom(map));
+  const pick = ({ lngLat }) => ask("pick", locate(lngLat), HOVER_PIXELS / WORLD_PIXELS / 2 ** map.getZoom(), tileZoom(map)).catch((failure) => ({ failure }));
   let isAsking = false;
   async function hover() {
     if (isAsking || !pointer) return;
     const asked = pointer;
     isAsking = true;
-    const { facts, site, route } = await pick(asked).finally(() => {
-      isAsking = false;
-    });
+    const { facts, site, route } = await pick(asked);
+    isAsking = false;
     if (pointer !== asked) return hover();
     find("#map").classList.toggle("on-route", !!route);
     find("#map").classList.toggle("on-site", !!site);
@@ -79,8 +78,9 @@ export function followPointer(map, locate) {
   map.on("mouseout", hideTooltip);
   map.on("movestart", hideTooltip);
   map.on("click", async (event) => {
-    const { site, route } = await pick(event);
-    if (site) openSite(map, site);
+    const { site, route, failure } = await pick(event);
+    if (failure) open(map, event.lngLat, [element("p", { className: "error" }, `That failed: ${failure.message}.`)]);
+    else if (site) openSite(map, site);
     else if (route) openRoute(map, event.lngLat, route);
     else closePopup();
   });

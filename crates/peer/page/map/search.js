@@ -29,10 +29,10 @@ async function search() {
   // A country's takes a moment, and only the last that was typed is wanted.
   await asking;
   if (own !== turn) return [];
-  asking = ask("search", field.value);
-  const { sites, count } = await asking;
+  asking = ask("search", field.value).catch((error) => ({ sites: [], count: 0, failure: `The search failed: ${error.message}.` }));
+  const { sites, count, failure } = await asking;
   if (own !== turn) return [];
-  const rest = count > sites.length ? `and ${number(count - sites.length)} more` : count === 0 && "No site has that id or name";
+  const rest = count > sites.length ? `and ${number(count - sites.length)} more` : count === 0 && (failure ?? "No site has that id or name");
   list.replaceChildren(...sites.map(match), ...(rest && field.value.trim() ? [element("small", {}, rest)] : []));
   return sites;
 }

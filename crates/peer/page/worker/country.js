@@ -7,7 +7,6 @@ import { Shapes } from "./shapes.js";
 
 const TILES_KEPT = 120;
 const STEPS_PER_DEGREE = 1e7;
-const NOTHING = new TextEncoder().encode('{"features":[]}');
 
 const [bits, float] = ((buffer) => [new Uint32Array(buffer), new Float32Array(buffer)])(new ArrayBuffer(4));
 
@@ -82,7 +81,7 @@ export async function readCountry(fetchPart) {
     },
     /** A layer of some `features`, `names`, or of what a `search` finds. */
     async some(part, { within, ...query }) {
-      const bytes = await fetchPart({ part, ...query, ...(within && { bbox: inDegrees(within) }) }).catch(() => NOTHING);
+      const bytes = await fetchPart({ part, ...query, ...(within && { bbox: inDegrees(within) }) });
       const { points, lines, feature, head } = await readFeatures(bytes, project);
       return { points, lines, feature, count: head.count };
     },
