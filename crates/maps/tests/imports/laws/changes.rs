@@ -67,9 +67,7 @@ fn a_banned_road_leaves_the_duct_that_parts_from_it_by_a_degree() {
     {
         let plan = planned(WITH_FIELDS + seed).2;
         let banned = plan.what_if(json!({"ban": [course(&road.map(degrees))]}));
-        known::fails("a-ban-takes-a-duct-that-parts-slowly", "the duct went too", || {
-            assert_eq!(banned.cost, plan.cost, "the duct went too");
-        });
+        assert_eq!(banned.cost, plan.cost, "the duct went too");
     }
 }
 
