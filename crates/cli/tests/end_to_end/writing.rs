@@ -339,7 +339,10 @@ fn a_start_that_names_its_layer_is_an_input_too() {
     furnish(&fleet.desk);
     fleet.desk.run("solve q.stp --gpkg plan.gpkg").exits(0);
     for command in ["solve".into(), format!("submit --wait --client client.toml --peer {}", fleet.api(0))] {
-        fleet.desk.run(&format!("{command} q.stp --start plan.gpkg:cables --gpkg plan.gpkg")).complains(2, "is an input");
+        fleet
+            .desk
+            .run(&format!("{command} q.stp --start plan.gpkg:cables --gpkg plan.gpkg"))
+            .complains(2, "is an input");
     }
 }
 

@@ -9,14 +9,20 @@ use std::collections::BTreeSet;
 
 /// Makes a dead end of each edge: its second end becomes a new vertex at the same place.
 pub fn sever(draft: &mut Draft, edges: impl IntoIterator<Item = usize>) {
-    let cut = |edge: usize| {
-        let old = draft.edges[edge].ends[1];
-        let new = draft.add_vertex(draft.positions[old]);
+    let edges = Vec::from_iter(edges);
+    let olds = Vec::from_iter(edges.iter().map(|&edge| draft.edges[edge].ends[1]));
+    for (edge, new) in edges.into_iter().zip(add_stand_ins(draft, &olds)..) {
         draft.edges[edge].ends[1] = new;
-        [new, old].map(|vertex| vertex as u32 + 1)
-    };
-    let severed = Vec::from_iter(edges.into_iter().map(cut));
-    draft.legend.extend((!severed.is_empty()).then_some(Entry::Severed(severed)));
+    }
+}
+
+/// Adds a vertex at the place of each of these, to which its edges may be moved. Returns the first.
+pub fn add_stand_ins(draft: &mut Draft, olds: &[usize]) -> usize {
+    let first = draft.positions.len();
+    let pair = |&old: &usize| [draft.add_vertex(draft.positions[old]), old].map(|vertex| vertex as u32 + 1);
+    let pairs = Vec::from_iter(olds.iter().map(pair));
+    draft.legend.extend((!pairs.is_empty()).then_some(Entry::Severed(pairs)));
+    first
 }
 
 /// Adds a free edge between each pair of vertices.

@@ -3,13 +3,13 @@
 //! Before they are imposed a draft has the user's own graph and terms, and afterwards what a solver is to be told.
 //! To lift them is the exact reverse (journal/lifting-a-rule.md).
 
-mod ducts;
 mod edits;
 mod exchanges;
 mod lookup;
 mod protection;
 mod routes;
 mod shortest;
+mod trenches;
 
 pub use routes::lift as lift_limit;
 

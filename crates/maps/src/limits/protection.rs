@@ -1,9 +1,9 @@
 //! Protected sites. In a file each edge is a trench of its own, and a bridge of the map is exempt. This makes that true
 //! of the ground, and finds the sites that lie behind such a bridge.
 
-use super::lookup::{bends, count_sites, marks, remove_notes};
-use super::{ducts, edits};
-use crate::hashing::HashMap;
+use super::edits;
+use super::lookup::{count_sites, marks, remove_notes};
+use super::trenches::part;
 use crate::join::TOUCH_METRES;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
@@ -63,12 +63,10 @@ pub fn impose(draft: &mut Draft, is_written: bool) -> Result<Vec<String>, Import
 
 /// Returns how many metres of line have given way to another.
 fn one_edge_for_each_trench(draft: &mut Draft) -> Result<f64, ImportError> {
-    if draft.recipe().is_none() {
-        edits::sever(draft, twins(draft));
-        return Ok(0.0);
+    if draft.recipe().is_some() {
+        edits::add(draft, seats(draft));
     }
-    edits::add(draft, seats(draft));
-    ducts::sever(draft, &trenches(draft)?)
+    part(draft, &trenches(draft)?)
 }
 
 fn unsupported(draft: &Draft) -> Option<&'static str> {
@@ -89,28 +87,6 @@ fn seats(draft: &Draft) -> Vec<[usize; 2]> {
     let mut all = Vec::from_iter(draft.edges.iter().map(|edge| edge.ends).filter(is_seat));
     all.sort_unstable();
     all.chunk_by(|one, other| one == other).filter(|alike| alike.len() == 1).map(|alike| alike[0]).collect()
-}
-
-/// Of routes that take the same course between the same towns, all but the cheapest. A forced one stays.
-fn twins(draft: &Draft) -> BTreeSet<usize> {
-    let (bends, mut cheapest, mut twins) = (bends(draft), HashMap::default(), BTreeSet::new());
-    let forced = |entry: &Entry| if let Entry::Forced(edge, _) = entry { edge.checked_sub(1) } else { None };
-    let forced = BTreeSet::from_iter(draft.legend.iter().filter_map(forced));
-    let rank = |edge: usize| (!forced.contains(&edge), draft.units(&draft.edges[edge].cost), edge);
-    for (edge, mut ends) in draft.edges.iter().map(|edge| edge.ends).enumerate() {
-        let is_bend = |at: &&earth::Position| ends.iter().all(|&end| draft.positions[end] != Some(**at));
-        let course = bends.get(&edge).copied().unwrap_or_default().iter().filter(is_bend);
-        let mut course = Vec::from_iter(course.map(|&at| earth::key(at)));
-        if ends[0] > ends[1] {
-            ends.reverse();
-            course.reverse();
-        }
-        let kept = cheapest.entry((ends, course)).or_insert(edge);
-        if *kept != edge {
-            twins.insert(if rank(edge) < rank(*kept) { std::mem::replace(kept, edge) } else { edge });
-        }
-    }
-    &twins - &forced
 }
 
 fn trenches(draft: &Draft) -> Result<Trenches, ImportError> {

@@ -72,7 +72,7 @@ pub enum Entry {
     TooFar(u32, Fate),
     /// The vertices of the protected sites that lie behind a bridge of the map.
     Exposed(Vec<u32>),
-    /// Vertices at which a rule makes an edge end, so that no ring has it, each with the vertex that it stands for.
+    /// Vertices at which a rule makes an edge end, so that no two routes lie in one trench, each with the vertex that it stands for.
     Severed(Vec<[u32; 2]>),
     /// The places of the free edges that a rule has added.
     Added(Vec<usize>),

@@ -64,6 +64,8 @@ pub struct Atlas {
     /// The vertices for which a rule gave way.
     pub(super) too_far: HashMap<u32, Fate>,
     pub(super) exposed: HashSet<u32>,
+    /// Vertices that keep routes out of one trench, each with the one that it stands for.
+    pub(super) stand_ins: HashMap<u32, u32>,
 }
 
 #[derive(Clone, Default)]

@@ -3,9 +3,11 @@
 use super::atlas::{Atlas, Laid};
 use super::feed::{Feed, Node};
 use crate::earth;
+use crate::hashing::HashMap;
 use crate::join::TOUCH_METRES;
 use crate::model::legend::Stretch;
 use crate::price::role::Role;
+use disjoint::DisjointSet;
 
 /// Nodes with no cable between them are one end. That goes by the id of the site that is there, or else by a vertex's number.
 pub struct Ends {
@@ -59,6 +61,17 @@ impl Ends {
                     || earth::length(&atlas.polyline(edge, ends)) <= TOUCH_METRES
             });
             stop[first[number]] = stop[first[number]].or(node.stop.filter(|_| is_here));
+        }
+        // A ring may be closed where there is no cable.
+        let closing = (0..nodes.len()).filter(|&own| !is_drawn[own] && nodes[own].is_on_a_ring == Some(true));
+        let mut same = DisjointSet::with_len(if closing.clone().next().is_some() { nodes.len() } else { 0 });
+        closing
+            .for_each(|own| _ = same.join(first[own], first[feed.node_at(nodes[own].vertex).unwrap_or(own)]));
+        let mut leaders = HashMap::default();
+        for number in 0..same.len() {
+            let leader = *leaders.entry(same.root_of(first[number])).or_insert(first[number]);
+            stop[leader] = stop[leader].or(stop[first[number]]);
+            first[number] = leader;
         }
         let mut nearest = vec![None; nodes.len()];
         for (number, node) in nodes.iter().enumerate().rev() {

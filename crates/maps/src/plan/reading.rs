@@ -71,6 +71,7 @@ impl Atlas {
             gates: HashMap::default(),
             too_far: HashMap::default(),
             exposed: HashSet::default(),
+            stand_ins: HashMap::default(),
         };
         let mut terms = Terms::default();
         let damaged = entries
@@ -254,12 +255,12 @@ impl Atlas {
             Entry::Tips(all) => terms.tips.extend(all.into_iter().map(|tip| tip as u32)),
             Entry::Recipe(recipe) => self.recipe = Some(recipe.into()),
             Entry::TooFar(vertex, fate) => drop(self.too_far.insert(vertex, fate)),
+            Entry::Severed(pairs) => self.stand_ins.extend(pairs.into_iter().map(|[new, old]| (new, old))),
             Entry::Exposed(vertices) => self.exposed.extend(vertices),
             Entry::VariantOf(_)
             | Entry::Trend(_)
             | Entry::NewRules
             | Entry::Anchor(_)
-            | Entry::Severed(_)
             | Entry::Added(_)
             | Entry::Stated(_)
             | Entry::MaxRoute(_) => {}

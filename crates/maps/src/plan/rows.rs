@@ -127,9 +127,10 @@ impl Atlas {
     /// Returns the metres of each stop's second route.
     fn mark_rings(&self, feed: &mut Feed) -> Vec<Option<f64>> {
         let rings = Rings::of(feed);
+        let all = rings.second_routes();
         let second_route = |stop: &Stop| {
             stop.vertex.filter(|&vertex| self.is_geographic && self.is_protected(vertex))?;
-            rings.second_route(feed.node_of(stop)?)
+            all[feed.node_of(stop)?]
         };
         let (metres, marks) = (feed.stops.par_iter().map(second_route).collect(), rings.is_on_one);
         feed.nodes.iter_mut().zip(marks).for_each(|(node, is_on_one)| node.is_on_a_ring = Some(is_on_one));
@@ -236,7 +237,9 @@ impl Atlas {
         edges.sort_unstable_by_key(|&((_, edge), _)| edge);
         let route = |((start, edge), end): ((usize, usize), usize)| {
             let (laid, ends) = (&feed.laid[edge], [start, end].map(|node| feed.nodes[node].vertex));
-            let ([from, to], polyline) = (ends.map(town), self.towards(laid, ends[1]));
+            let places = ends.map(|end| *self.stand_ins.get(&end).unwrap_or(&end));
+            (places[0] != places[1] || places == ends).then_some(())?;
+            let ([from, to], polyline) = (places.map(town), self.towards(laid, ends[1]));
             let km =
                 (self.is_geographic && !polyline.is_empty()).then(|| earth::length(&polyline).round() / 1e3);
             let fields = Fields::roomy()
@@ -248,9 +251,9 @@ impl Atlas {
                 .with("to_name", to.name)
                 .with("km", km)
                 .with("status", self.stretch(laid.edge).map_or("new", |_| "existing"));
-            Run::new(feed, Row { polyline, fields }, edge, end)
+            Some(Run::new(feed, Row { polyline, fields }, edge, end))
         };
-        edges.into_iter().map(route).collect()
+        edges.into_iter().filter_map(route).collect()
     }
 }
 

@@ -217,7 +217,14 @@ fn chains(atlas: &Atlas, feed: &Feed, roads: &[Option<&Road>]) -> Vec<Vec<usize>
     let stretch = |node: usize| atlas.place_of_stretch(feed.laid[feed.nodes[node].parent?.1].edge);
     let mut branches = vec![0u32; feed.nodes.len()];
     for (node, road) in feed.nodes.iter().zip(roads) {
-        node.parent.iter().for_each(|&(parent, _)| branches[parent] += u32::from(road.is_some()));
+        let is_in_ring = node.is_on_a_ring == Some(true);
+        node.parent
+            .iter()
+            .for_each(|&(parent, _)| branches[parent] += u32::from(road.is_some() || is_in_ring));
+    }
+    // The edge that closes a ring is a branch at both of its ends.
+    for (number, node) in feed.nodes.iter().enumerate().filter(|own| own.1.is_on_a_ring == Some(true)) {
+        feed.node_at(node.vertex).filter(|&own| own != number).into_iter().for_each(|own| branches[own] += 1);
     }
     let (mut chains, mut chain_of) = (Vec::<Vec<usize>>::new(), vec![0; feed.nodes.len()]);
     for (number, node) in feed.nodes.iter().enumerate() {

@@ -94,6 +94,7 @@ fn add_pieces(network: &mut Network, joined: Joined, drawn: &[Drawn]) -> Vec<[us
                 cost,
                 bends: piece.bends.clone(),
                 is_existing: drawn[piece.line].is_existing,
+                is_drawn: true,
             });
         }
     }

@@ -3,6 +3,7 @@
 use super::examples;
 use crate::earth::Position;
 use crate::error::quote;
+use crate::hashing::HashSet;
 use crate::model::draft::{Cost, Draft, Edge};
 use crate::model::legend::{Entry, Stretch};
 use crate::price::avoid::Areas;
@@ -28,6 +29,8 @@ pub struct Route {
     pub cost: u64,
     pub bends: Vec<Position>,
     pub is_existing: bool,
+    /// If not, only its two towns are known.
+    pub is_drawn: bool,
 }
 
 #[derive(Default)]
@@ -93,8 +96,15 @@ impl Network {
             draft.legend.push(Entry::Town(vertex as u32 + 1, id, name));
             draft.demands.extend(demand.map(|demand| (vertex, demand)));
         }
-        let edge = |(Route { ends, cost, bends, is_existing }, number)| {
-            draft.legend.extend((!bends.is_empty()).then_some(Entry::Bends(number, bends)));
+        // Existing cable that is not drawn may follow any route between its towns, and one that is drawn straight does not.
+        let towns = |[from, to]: [usize; 2]| [from.min(to), from.max(to)];
+        let built =
+            HashSet::from_iter(self.routes.iter().filter(|own| own.is_existing).map(|own| towns(own.ends)));
+        let bent = self.routes.iter().filter(|own| !own.bends.is_empty()).map(|own| towns(own.ends));
+        let in_doubt = HashSet::from_iter(bent.filter(|own| built.contains(own)));
+        let edge = |(Route { ends, cost, bends, is_existing, is_drawn }, number)| {
+            let has_course = !bends.is_empty() || is_drawn && in_doubt.contains(&towns(ends));
+            draft.legend.extend(has_course.then_some(Entry::Bends(number, bends)));
             let existing =
                 || Entry::Stretch(Stretch((number, 1), Role::Existing, "route".into(), Default::default()));
             draft.legend.extend(is_existing.then(existing));

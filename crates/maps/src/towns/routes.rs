@@ -134,7 +134,7 @@ fn add(
         let towns = [named(columns[0])?, named(columns[1])?];
         if let ([Some(from), Some(to)], []) = (towns, lines) {
             check_length(table, row, [from, to].map(|town| network.towns[town].position), is_existing)?;
-            network.routes.push(Route { ends: [from, to], cost, bends: Vec::new(), is_existing });
+            network.routes.push(Route { ends: [from, to], cost, is_existing, ..Route::default() });
         }
         let is_plan = row.attributes.as_ref().is_some_and(|attributes| is_of_plan(&attributes.fields()));
         for line in lines {

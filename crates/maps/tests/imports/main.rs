@@ -50,6 +50,7 @@ mod repricing;
 mod round_trip;
 mod saved;
 mod schemas;
+mod shared_trenches;
 mod sheets;
 mod spellings;
 mod splits;

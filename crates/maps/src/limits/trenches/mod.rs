@@ -1,0 +1,66 @@
+//! In a file each edge is a trench of its own. This makes that true of roads, ducts, routes and exchanges' drops that lie
+//! side by side. Of two such lines one gives way: it is severed where it would close a ring, and still serves its sites as
+//! a dead end. Or, if they fork from one junction, both leave it by one free edge, a *neck*, and every way through stays.
+
+mod beside;
+mod lines;
+mod sharing;
+mod streets;
+
+use super::edits;
+use crate::ImportError;
+use crate::model::draft::Draft;
+use crate::read::site::Demand;
+use disjoint::DisjointSet;
+use lines::{Kind, Line};
+use proof::rings::Trenches;
+use sharing::Sharing;
+use streets::Streets;
+
+/// Returns how many metres of line have given way to another. `map` is the draft's.
+pub fn part(draft: &mut Draft, map: &Trenches) -> Result<f64, ImportError> {
+    let lines = lines::on_cycles(draft, map);
+    let overlaps = beside::overlaps(&lines, |line| draft.edges[line.edge].ends, draft.recipe().is_some())?;
+    if overlaps.iter().all(Vec::is_empty) {
+        return Ok(0.0);
+    }
+    let mut metres = vec![0.0; draft.edges.len()];
+    lines.iter().for_each(|line| metres[line.edge] = line.metres);
+    let Sharing { streets, yielded, .. } =
+        Sharing::settle(Streets::new(draft, map, metres), &lines, &overlaps);
+    let severed = closing_a_ring(&streets, draft, map, &lines, &yielded);
+    edits::add_stand_ins(draft, &streets.stand_ins);
+    let (own, necks) = streets.ends.split_at(draft.edges.len());
+    draft.edges.iter_mut().zip(own).for_each(|(edge, &ends)| edge.ends = ends);
+    edits::add(draft, necks.to_vec());
+    edits::sever(draft, severed);
+    Ok(yielded.iter().filter(|&&own| lines[own].kind != Kind::Link).map(|&own| lines[own].metres).sum())
+}
+
+/// The edges to sever, so that no line that gave way is on a cycle. The cheapest stay whole, and a link that led only to them does not come first.
+fn closing_a_ring(
+    streets: &Streets,
+    draft: &Draft,
+    map: &Trenches,
+    lines: &[Line],
+    yielded: &[usize],
+) -> Vec<usize> {
+    let is_idle = |&own: &usize| lines[own].kind == Kind::Link && !streets.is_open(lines[own].edge);
+    let mut loose = Vec::from_iter((0..lines.len()).filter(is_idle).chain(yielded.iter().copied()));
+    loose.retain(|&own| !lines[own].is_forced);
+    loose.sort_unstable();
+    loose.dedup();
+    let mut parts = DisjointSet::with_len(draft.positions.len() + streets.stand_ins.len());
+    let mut is_firm =
+        Vec::from_iter((0..streets.ends.len()).map(|edge| edge >= draft.edges.len() || !map.is_drop(edge)));
+    loose.iter().for_each(|&own| is_firm[lines[own].edge] = false);
+    draft.those(&Demand::Root).for_each(|root| _ = parts.join(root, map.root() as usize));
+    streets
+        .ends
+        .iter()
+        .zip(is_firm)
+        .filter(|own| own.1)
+        .for_each(|(ends, _)| _ = parts.join(ends[0], ends[1]));
+    let edges = loose.into_iter().map(|own| lines[own].edge);
+    edges.filter(|&edge| !parts.join(streets.ends[edge][0], streets.ends[edge][1])).collect()
+}

@@ -1,0 +1,247 @@
+//! Plans with protected sites, judged by where their cables lie.
+
+use crate::town::{Metres, Solved, Town, dataset, degrees, layer, line, lines, point};
+use geo::{Bearing, Distance, Euclidean, Geodesic};
+use gridwise_maps::{Budget, Import};
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+
+fn flat(at: &Value) -> Metres {
+    let [origin, at] = [degrees([0.0; 2]), serde_json::from_value(at.clone()).unwrap()].map(geo::Point::from);
+    let ((east, north), metres) =
+        (Geodesic.bearing(origin, at).to_radians().sin_cos(), Geodesic.distance(origin, at));
+    [metres * east, metres * north]
+}
+
+fn cables(plan: &Solved) -> Vec<(&Value, geo::LineString)> {
+    let all =
+        plan.map["features"].as_array().unwrap().iter().filter(|own| own["properties"]["kind"] == "cable");
+    let course = |own: &Value| own["geometry"]["coordinates"].as_array().unwrap().iter().map(flat).collect();
+    all.map(|own| (&own["properties"], course(own))).collect()
+}
+
+/// The protected sites that are not called exposed, and that a spade of this radius would darken here.
+fn darkened(plan: &Solved, at: Metres, radius: f64) -> Vec<String> {
+    let sites = [plan.those("kind", "site"), plan.those("kind", "town")].concat();
+    let end = |site: &Value| {
+        ["served_at", "site", "town"].iter().find_map(|name| site[name].as_str()).unwrap().to_owned()
+    };
+    let mut left = cables(plan);
+    left.retain(|(own, course)| {
+        own["site"].is_string() && own["site"] != "x"
+            || Euclidean.distance(&geo::Point::from(at), course) > radius
+    });
+    let mut lit =
+        BTreeSet::from_iter(sites.iter().filter(|site| site["source"] == true).map(|site| end(site)));
+    for (cable, _) in left.iter().cycle().take(left.len().pow(2)) {
+        let ends = ["from", "to"].map(|name| cable[name].as_str().unwrap().to_owned());
+        if ends.iter().any(|end| lit.contains(end)) {
+            lit.extend(ends);
+        }
+    }
+    let safe = sites.iter().filter(|site| site["protect"] == true && site["exposed"] != true);
+    safe.map(|site| end(site)).filter(|end| !lit.contains(end)).collect()
+}
+
+fn town(roads: &[&[Metres]], exchange: Metres, site: Metres) -> Town {
+    let sites =
+        [point(exchange, json!({"id": "x", "source": 1})), point(site, json!({"id": "h", "protect": 1}))];
+    Town { roads: lines(roads), sites: layer(sites), ..Town::default() }
+}
+
+fn is_exposed(plan: &Solved) -> bool {
+    plan.those("site", "h").last().unwrap()["exposed"] == true
+}
+
+const STREET: &[Metres] = &[[0.0, 0.0], [1e3, 0.0]];
+const BYPASS: &[Metres] = &[[0.0, 0.0], [0.0, 500.0], [1e3, 500.0], [1e3, 0.0]];
+
+#[test]
+fn a_second_line_in_a_street_is_no_second_route() {
+    for aside in [0.0, 0.07, 1.0, 3.0] {
+        let course = [[0.0, 0.0], [10.0, aside], [990.0, aside], [1e3, 0.0]];
+        let roads = layer([
+            line(STREET, json!({})),
+            line(BYPASS, json!({})),
+            line(&course, json!({"class": "footway"})),
+        ]);
+        let plan = Town { roads, ..town(&[], [0.0, 0.0], [1010.0, 0.0]) }.plan();
+        assert!((3009.0..3012.0).contains(&plan.cost) && !is_exposed(&plan), "{aside}: {}", plan.cost);
+    }
+}
+
+#[test]
+fn a_tunnel_under_a_street_is_a_second_route() {
+    let tunnel = line(&[[0.0, 0.0], [500.0, 1.0], [1e3, 0.0]], json!({"tunnel": "yes"}));
+    let roads = layer([line(STREET, json!({})), line(BYPASS, json!({})), tunnel]);
+    Town { roads, ..town(&[], [0.0, 0.0], [1010.0, 0.0]) }.all_roads().plan().assert_costs(2010.0);
+}
+
+#[test]
+fn an_exchanges_drops_share_a_trench_with_one_another_and_with_a_road() {
+    let block: &[Metres] = &[[0.0, 0.0], [400.0, 0.0], [400.0, 200.0], [0.0, 200.0], [0.0, 0.0]];
+    let plan = town(
+        &[block, &[[0.0, 0.0], [0.0, -6.0], [400.0, -6.0], [400.0, 0.0]]],
+        [200.0, -60.0],
+        [200.0, 210.0],
+    )
+    .plan();
+    let drops = Vec::from_iter(plan.those("site", "x").into_iter().filter(|own| own["kind"] == "cable"));
+    assert!(is_exposed(&plan) && drops.len() == 1 && drops[0]["premises_dark"] == 1, "{drops:?}");
+
+    let side_street: &[Metres] = &[[90.0, 0.0], [90.0, 500.0], [1e3, 500.0], [1e3, 0.0]];
+    assert!(is_exposed(&town(&[&[[-50.0, 0.0], [1e3, 0.0]], side_street], [0.0, 0.5], [1010.0, 0.0]).plan()));
+}
+
+#[test]
+fn ducts_that_share_a_short_part_of_their_way_carry_one_route() {
+    let ducts = lines(&[
+        &[[0.0, 0.0], [0.0, -50.0], [100.0, -50.0], [100.0, -400.0], [1e3, -400.0], [1e3, 0.0]],
+        &[[0.0, 0.0], [-20.0, -52.0], [90.0, -52.0], [700.0, 100.0], [1e3, 0.0]],
+    ]);
+    let plan = Town { existing: Some(ducts), ..town(&[BYPASS], [0.0, 0.0], [1010.0, 0.0]) }.plan();
+    assert!(plan.cost > 1900.0 && darkened(&plan, [50.0, -51.0], 1.5).is_empty() && !is_exposed(&plan));
+}
+
+#[test]
+fn a_ring_may_turn_back_at_a_sharp_fork_but_not_leave_by_both_of_its_arms() {
+    let arms: [&[Metres]; 2] = [STREET, &[[0.0, 0.0], [100.0, 2.0], [1e3, 200.0], [1e3, 0.0]]];
+    let roads = [arms[0], arms[1], BYPASS];
+    let from_the_fork = town(&roads, [0.0, 0.0], [1010.0, 0.0]).plan();
+    assert!(from_the_fork.cost > 2900.0 && darkened(&from_the_fork, [50.0, 0.5], 1.0).is_empty());
+    // Both are beyond the stretch that is shared, so that is on one route only.
+    let round_the_fork = town(&roads, [1e3, 0.0], [500.0, 10.0]).plan();
+    assert!(round_the_fork.cost < 2300.0 && !is_exposed(&round_the_fork), "{}", round_the_fork.cost);
+}
+
+#[test]
+fn a_ring_through_a_hairpin_costs_nothing_once_it_is_built() {
+    for apart in [2.0, 8.0] {
+        let bend = [
+            [0.0, 0.0],
+            [500.0, 0.0],
+            [500.0, -40.0],
+            [500.0 + apart, -40.0],
+            [500.0 + apart, 0.0],
+            [1e3, 0.0],
+        ];
+        let town = town(
+            &[&bend, BYPASS, &[[0.0, 0.0], [0.0, -3e3], [1e3, -3e3], [1e3, 0.0]]],
+            [0.0, 250.0],
+            [1e3, 250.0],
+        );
+        let first = town.plan();
+        first.assert_costs(3080.0);
+        Town { existing: Some(first.geopackage), ..town }.plan().assert_costs(0.0);
+    }
+}
+
+#[test]
+fn between_towns_cable_that_follows_a_route_is_no_second_route() {
+    let towns = layer([
+        point([0.0, 0.0], json!({"id": "a", "source": 1})),
+        point([1e4, 0.0], json!({"id": "b", "protect": 1})),
+        point([5e3, 8e3], json!({"id": "c"})),
+    ]);
+    let route = |course: &[Metres], cost: u32| line(course, json!({"cost": cost}));
+    let bent = [[0.0, 0.0], [5e3, -900.0], [1e4, 0.0]];
+    let drawn = layer([
+        route(&bent, 90),
+        route(&[[0.0, 0.0], [5e3, 8e3]], 100),
+        route(&[[5e3, 8e3], [1e4, 0.0]], 100),
+    ]);
+    let listed = b"from,to,cost\na,b,90\na,c,100\nc,b,100\n".to_vec();
+    for (routes, existing, cost) in [
+        (&drawn, lines(&[&[[0.0, 0.0], [1e3, -178.0], [5e3, -897.0], [1e4, 0.0]]]), 200.0),
+        (&drawn, b"from,to\na,b\n".to_vec(), 200.0),
+        (&listed, lines(&[&bent]), 200.0),
+        // This one is known to lie elsewhere.
+        (&drawn, lines(&[&[[0.0, 0.0], [1e4, 0.0]]]), 190.0),
+    ] {
+        let (towns, routes, existing) =
+            (Some(dataset(&towns)), Some(dataset(routes)), vec![dataset(&existing)]);
+        let plan = Solved::new(
+            Import { towns, routes, existing, ..Import::default() }.run(&Budget::unlimited()).unwrap().file,
+        );
+        plan.assert_costs(cost);
+        let ends = plan.those("kind", "cable").into_iter().flat_map(|own| [&own["from"], &own["to"]]);
+        assert_eq!(BTreeSet::from_iter(ends.map(|end| end.as_str().unwrap())), ["a", "b", "c"].into());
+    }
+}
+
+/// Blocks whose streets have pavements, copies and ducts here and there, and some of which fork sharply.
+fn doubled_village(seed: u64) -> Town {
+    let dice = &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed);
+    let corners =
+        Vec::from_iter((0..9).map(|own| {
+            [own % 3, own / 3].map(|step| 200.0 * f64::from(step) + dice.random_range(-30.0..30.0))
+        }));
+    let (mut roads, mut ducts) = (Vec::new(), Vec::new());
+    for (from, to) in (0..9)
+        .flat_map(|own| [(own, own + 1), (own, own + 3)])
+        .filter(|&(from, to)| to < 9 && (to == from + 3 || to % 3 > 0))
+    {
+        let ([x, y], end) = (corners[from], corners[to]);
+        let length = (end[0] - x).hypot(end[1] - y);
+        let [east, north] = [(end[0] - x) / length, (end[1] - y) / length];
+        let at =
+            |along: f64, aside: f64| [x + along * east - aside * north, y + along * north + aside * east];
+        roads.push(line(&[[x, y], end], json!({})));
+        let aside = dice.random_range(0.0..2.0);
+        let course = match dice.random_bool(0.5) {
+            true => vec![[x, y], at(5.0, aside), at(length - 5.0, aside), end],
+            false => vec![[x, y], at(70.0, aside), at(120.0, 60.0), end],
+        };
+        match dice.random_range(0..4) {
+            0 => roads.push(line(&course, json!({"class": "footway"}))),
+            1 => ducts.push(line(&course, json!({}))),
+            _ => {}
+        }
+    }
+    let mut sites = vec![point(corners[4], json!({"id": "x", "source": 1}))];
+    sites.extend((0..4).map(|own| {
+        point(
+            [(); 2].map(|()| dice.random_range(0.0..400.0)),
+            json!({"id": format!("s{own}"), "protect": own % 3 < 2}),
+        )
+    }));
+    let existing = (!ducts.is_empty()).then(|| layer(ducts));
+    Town {
+        roads: layer(roads),
+        sites: layer(sites),
+        existing,
+        tariffs: Some("class,price\nfootway,0.8\n*,1\n"),
+        ..Town::default()
+    }
+}
+
+#[test]
+fn no_spade_darkens_a_site_that_a_plan_calls_protected() {
+    let mut safe = 0;
+    for seed in 0..40 {
+        let plan = doubled_village(seed).plan();
+        safe += plan
+            .those("kind", "site")
+            .iter()
+            .filter(|own| own["protect"] == true && own["exposed"] != true)
+            .count();
+        let all = cables(&plan);
+        for leg in all
+            .iter()
+            .flat_map(|(_, course)| course.lines())
+            .filter(|leg| Euclidean.distance(leg.start, leg.end) > 50.0)
+        {
+            let at = leg.start + leg.delta() * 0.4;
+            assert_eq!(darkened(&plan, at.into(), 2.0), [""; 0], "seed {seed}, at {at:?}");
+        }
+        // So whoever builds a graph of `from` and `to` finds the rings.
+        let ends = Vec::from_iter(
+            all.iter().flat_map(|(own, _)| ["from", "to"].map(|name| own[name].as_str().unwrap())),
+        );
+        let is_loose =
+            |end: &&&str| end.starts_with('#') && ends.iter().filter(|other| other == end).count() == 1;
+        assert_eq!(ends.iter().find(is_loose), None, "seed {seed}");
+    }
+    assert!(safe > 100, "{safe}");
+}
