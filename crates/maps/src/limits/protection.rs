@@ -77,7 +77,7 @@ fn unsupported(draft: &Draft) -> Option<&'static str> {
     }
 }
 
-/// The lone edges that only say that an exchange stands on a road. No cut can part those, so each is to be there twice.
+/// The edges that only say that an exchange stands on a road. No cut can part those, so each is to have a free twin.
 fn seats(draft: &Draft) -> Vec<[usize; 2]> {
     let is_seat = |&[site, foot]: &[usize; 2]| {
         let places = draft.positions[site].zip(draft.positions[foot]);
@@ -86,7 +86,8 @@ fn seats(draft: &Draft) -> Vec<[usize; 2]> {
     };
     let mut all = Vec::from_iter(draft.edges.iter().map(|edge| edge.ends).filter(is_seat));
     all.sort_unstable();
-    all.chunk_by(|one, other| one == other).filter(|alike| alike.len() == 1).map(|alike| alike[0]).collect()
+    all.dedup();
+    all
 }
 
 fn trenches(draft: &Draft) -> Result<Trenches, ImportError> {

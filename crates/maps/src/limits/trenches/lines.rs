@@ -1,6 +1,7 @@
 //! The edges that a ring could use, as lines on the ground.
 
 use crate::earth::{self, Position};
+use crate::join::TOUCH_METRES;
 use crate::limits::lookup::bends;
 use crate::model::draft::Draft;
 use crate::model::legend::{Entry, Stretch};
@@ -92,6 +93,8 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
             _ => Vec::new(),
         };
         let metres = earth::length_about(&course);
+        // An exchange stands on its road.
+        (kind != Kind::Drop || metres > TOUCH_METRES).then_some(())?;
         let ties = match kind {
             _ if is_forced[edge] => 0.0,
             _ if is_in_ring[edge] => 1.0,

@@ -95,7 +95,13 @@ impl<'a> Sharing<'a> {
                     let (line, other) = (&all.lines[line], &all.lines[other]);
                     is_wanted(line) && line.price >= ALIKE * other.price && !own.contains(&other.edge)
                 });
-                if 2.0 * sum(&pairs).metres > street.metres && all.streets.has_bypass(street, BYPASS_METRES) {
+                // A short piece of a built ring was no copy when that was planned.
+                let is_spared = sum(&pairs).weight < 1.0
+                    && pairs.iter().all(|pair| all.lines[pair.0].is_in_ring && all.lines[pair.1].is_in_ring);
+                if !is_spared
+                    && 2.0 * sum(&pairs).metres > street.metres
+                    && all.streets.has_bypass(street, BYPASS_METRES)
+                {
                     all.give_way(pairs.iter().map(|pair| pair.0));
                 }
             });
@@ -125,8 +131,7 @@ impl<'a> Sharing<'a> {
                 }
                 Kind::Drop => {
                     let is_road = |line: usize| matches!(self.lines[line].kind, Kind::Road(_));
-                    metres > TOUCH_METRES
-                        && at(to).any(|line| self.lines[line].is_in_ring && is_in_a_road(line))
+                    at(to).any(|line| self.lines[line].is_in_ring && is_in_a_road(line))
                         && !at(to).any(is_road)
                 }
                 _ => false,
