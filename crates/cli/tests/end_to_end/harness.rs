@@ -43,6 +43,12 @@ impl Desk {
         fs::write(self.path(name), contents).unwrap();
     }
 
+    /// As if an earlier run had written it.
+    pub fn write_output(&self, kind: &str, name: &str, contents: impl AsRef<[u8]>) {
+        self.write(name, contents);
+        self.run(&format!("outputs --seal {kind} {name}")).exits(0);
+    }
+
     pub fn read(&self, name: &str) -> String {
         fs::read_to_string(self.path(name)).unwrap()
     }

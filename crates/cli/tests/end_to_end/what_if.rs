@@ -170,7 +170,7 @@ fn of_two_drops_on_one_line_the_plans_own_is_forced() {
 fn the_certificate_of_a_variant_is_never_the_originals() {
     let desk = Desk::new();
     quarter(&desk, "q", TOWNS, "");
-    desk.write("proof", "an earlier proof");
+    desk.write_output("certificate", "proof", "an earlier proof");
     // The variant cannot be written, so only the original is solved.
     std::os::unix::fs::symlink("/dev/full", desk.path("full")).unwrap();
     let said = desk.run("what-if q.stp --ban a:b -o full --certificate proof").stderr;

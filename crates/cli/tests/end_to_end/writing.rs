@@ -47,7 +47,14 @@ fn assert_old_or_new(desk: &Desk, words: &str, outputs: &[&str]) {
     desk.run(words).exits(0);
     let read = |name: &str| fs::read(desk.path(name)).unwrap();
     let lengths = Vec::from_iter(outputs.iter().map(|name| read(name).len()));
-    let prepare = || outputs.iter().for_each(|name| desk.write(name, "old"));
+    let kind = |name: &str| match name {
+        "proof" => "certificate",
+        "b.csv" | "l/bill.csv" => "bill",
+        "c.geojson" => "comparison",
+        _ if name.ends_with(".stp") => "instance",
+        _ => "plan",
+    };
+    let prepare = || outputs.iter().for_each(|name| desk.write_output(kind(name), name, "old"));
     fail_each_step(desk, words, prepare, |ran| {
         for (name, &length) in outputs.iter().zip(&lengths) {
             let is_kept = read(name) == b"old" && ran.code != Some(0);
@@ -87,14 +94,14 @@ fn whichever_step_of_a_command_fails_each_file_is_the_old_one_or_the_whole_new_o
 fn a_file_that_is_mounted_by_itself_is_kept_on_a_full_disk() {
     let desk = furnished();
     let write = |words| Ran::from(failing_at(&desk, 0, words).env("MOUNTED", "out").output().unwrap());
-    desk.write("out", "old");
+    desk.write_output("plan", "out", "old");
     write("solve q.stp --geojson out").complains(2, "No space");
     assert_eq!(desk.read("out"), "old");
 
     desk.write("one.gr", "SECTION Graph\nNodes 1\nEdges 0\nEND\nSECTION Terminals\nTerminals 0\nEND\nEOF\n");
     desk.run("solve one.gr --csv whole").exits(0);
     for old in [3, 100] {
-        desk.write("out", "x".repeat(old));
+        desk.write_output("plan", "out", "x".repeat(old));
         write("solve one.gr --csv out").exits(0);
         assert_eq!(desk.read("out"), desk.read("whole"));
     }
@@ -175,7 +182,7 @@ fn a_new_folder_is_synced_into_its_parent() {
 #[test]
 fn a_plan_is_not_written_under_the_log_of_another() {
     let desk = furnished();
-    desk.write("p.gpkg", "old");
+    desk.write_output("plan", "p.gpkg", "old");
     for log in ["p.gpkg-wal", "p.gpkg-journal"] {
         desk.write(log, "edits");
         desk.run("solve q.stp --gpkg p.gpkg").complains(2, "close it first");
@@ -246,7 +253,7 @@ fn layers_overwrite_no_input() {
 #[test]
 fn an_output_keeps_its_link_and_its_mode_and_may_be_a_stream() {
     let desk = furnished();
-    desk.write("real.csv", "old");
+    desk.write_output("plan", "real.csv", "old");
     fs::set_permissions(desk.path("real.csv"), fs::Permissions::from_mode(0o640)).unwrap();
     symlink("real.csv", desk.path("link.csv")).unwrap();
     let ran = desk.run("solve q.stp --csv link.csv --geojson /dev/stdout --bill /dev/null").exits(0);

@@ -4,18 +4,22 @@
 use super::ground::{ROUNDING_METRES, Route, Routes, SAME_METRES};
 use crate::ImportError;
 use crate::earth::{self, Position};
+use crate::model::legend::Edges;
 use crate::plan::{Cover, Part, legs};
 use crate::price::role::Role;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A road that leaves the line at a sharp angle lies on it for less than the second. The first holds for a short line.
 const SHARED_METRES: [f64; 2] = [3.0, 10.0];
-/// Twice as far from the line, a fork has twice the metres, and what lies on it has no more.
-const PARTING: f64 = 1.5;
+/// Twice as far from a line, a fork has twice the metres, and what lies on it has no more.
+const FORKING: f64 = 1.5;
 /// So much of a line may have no edge under it, or overshoot onto the next.
 const SLACK_METRES: f64 = 1.0;
 /// Any shorter, and what crosses the line lies as near to it as what runs along it.
 const LEAST_METRES: f64 = 0.25;
+
+/// The edges of a road or a duct, and the drop that an edge is of.
+type Line = (Option<Edges>, Option<[usize; 2]>);
 
 /// From and to so many metres along the line.
 type Span = [f64; 2];
@@ -76,6 +80,8 @@ impl Routes<'_> {
     pub fn along(&self, among: impl Iterator<Item = usize>, line: &[Position]) -> Result<Route, String> {
         let (metres, among) = (earth::length(line), Vec::from_iter(among));
         let mut courses = self.courses(among.iter().copied(), line)?;
+        let forks = self.forks(&courses, &among, line)?;
+        courses.retain(|course| course.is_exact || !forks.contains(&self.line_of(course.edge)));
         // What merely lies beside a banned cable is not that cable.
         let (own, banned) =
             (BTreeSet::from_iter(legs(line)), self.banned().flat_map(|polyline| legs(polyline)));
@@ -91,7 +97,7 @@ impl Routes<'_> {
                 "no route runs along {bare:.0} m of this line; it is banned, or is no road of this map"
             ));
         }
-        let mut edges = self.on_top_of(&cable, &courses, &among, line)?;
+        let mut edges = self.on_top_of(&cable, &courses, metres)?;
         let has_rivals = edges.len() > cable.len();
         self.spare_the_neighbours(&mut edges, &cable, line);
         self.spare_built_drops(&mut edges, &cable, &courses, metres);
@@ -118,6 +124,31 @@ impl Routes<'_> {
             }
         }
         Ok(courses)
+    }
+
+    fn line_of(&self, edge: usize) -> Line {
+        (self.stretches[edge].map(|stretch| stretch.0), self.drop_of(edge))
+    }
+
+    /// The lines that part from this one at a steady angle, however small. Each stays half as near for twice as long.
+    fn forks(
+        &self,
+        courses: &[Course],
+        among: &[usize],
+        line: &[Position],
+    ) -> Result<BTreeSet<Line>, String> {
+        let mut metres = BTreeMap::<_, [f64; 2]>::new();
+        courses
+            .iter()
+            .for_each(|course| metres.entry(self.line_of(course.edge)).or_default()[0] += course.metres);
+        metres.retain(|_, own| own[0] > SLACK_METRES);
+        let cover = Cover::new([line].into_iter());
+        for &edge in among {
+            if let Some([_, wide]) = metres.get_mut(&self.line_of(edge)) {
+                *wide += length(&spans(&cover, &self.polyline(edge), 2.0 * SAME_METRES)?);
+            }
+        }
+        Ok(metres.into_iter().filter(|(_, [near, wide])| *wide > FORKING * near).map(|own| own.0).collect())
     }
 
     /// One edge for each part of the line.
@@ -185,41 +216,24 @@ impl Routes<'_> {
         cable
     }
 
-    /// The edges of a line's cable, and of the other lines that lie on it for more than a junction explains.
-    fn on_top_of(
-        &self,
-        cable: &[&Course],
-        courses: &[Course],
-        among: &[usize],
-        line: &[Position],
-    ) -> Result<Vec<usize>, String> {
-        let line_of = |edge: usize| (self.stretches[edge].map(|stretch| stretch.0), self.drop_of(edge));
+    /// The edges of a cable of so many metres, and of the other lines that lie on it for more than a junction explains.
+    fn on_top_of(&self, cable: &[&Course], courses: &[Course], metres: f64) -> Result<Vec<usize>, String> {
         let cover = Cover::new(cable.iter().map(|course| &course.polyline[..]));
         let exact = courses.iter().filter(|course| course.is_exact);
         let mut edges = BTreeSet::from_iter(exact.chain(cable.iter().copied()).map(|course| course.edge));
         let mut lines = BTreeMap::<_, (Vec<_>, f64, f64)>::new();
         for course in courses.iter().filter(|own| own.metres > LEAST_METRES && !edges.contains(&own.edge)) {
-            let (own, near, on) = lines.entry(line_of(course.edge)).or_default();
+            let (own, near, on) = lines.entry(self.line_of(course.edge)).or_default();
             own.push(course.edge);
             *near += course.metres;
             *on += length(&spans(&cover, &course.polyline, ROUNDING_METRES)?).min(course.metres);
         }
-        let most = 0.9 * earth::length(line);
-        lines.retain(|_, &mut (_, near, on)| {
-            near >= most.clamp(SHARED_METRES[0], SHARED_METRES[1]) || on >= most.min(SLACK_METRES)
-        });
-        // A line that parts at a steady angle stays twice as near for half as long. One that lies in the road does not.
-        let (cover, mut wider) = (Cover::new([line].into_iter()), BTreeMap::<_, f64>::new());
-        for &edge in among.iter().filter(|&&edge| !lines.is_empty() && !edges.contains(&edge)) {
-            if lines.contains_key(&line_of(edge)) {
-                *wider.entry(line_of(edge)).or_default() +=
-                    length(&spans(&cover, &self.polyline(edge), 2.0 * SAME_METRES)?);
+        let most = 0.9 * metres;
+        for (own, near, on) in lines.into_values() {
+            if near >= most.clamp(SHARED_METRES[0], SHARED_METRES[1]) || on >= most.min(SLACK_METRES) {
+                edges.extend(own);
             }
         }
-        let lying = lines
-            .into_iter()
-            .filter(|(key, (_, near, _))| wider.get(key).is_none_or(|wide| *wide < PARTING * near));
-        edges.extend(lying.flat_map(|(_, (own, ..))| own));
         Ok(edges.into_iter().collect())
     }
 

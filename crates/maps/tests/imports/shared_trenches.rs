@@ -145,7 +145,7 @@ fn between_towns_cable_that_follows_a_route_is_no_second_route() {
         point([5e3, 8e3], json!({"id": "c"})),
     ]);
     let route = |course: &[Metres], cost: u32| line(course, json!({"cost": cost}));
-    let bent = [[0.0, 0.0], [5e3, -900.0], [1e4, 0.0]];
+    let bent = [[0.0, 0.0], [5e3, -3e3], [1e4, 0.0]];
     let drawn = layer([
         route(&bent, 90),
         route(&[[0.0, 0.0], [5e3, 8e3]], 100),
@@ -153,7 +153,7 @@ fn between_towns_cable_that_follows_a_route_is_no_second_route() {
     ]);
     let listed = b"from,to,cost\na,b,90\na,c,100\nc,b,100\n".to_vec();
     for (routes, existing, cost) in [
-        (&drawn, lines(&[&[[0.0, 0.0], [1e3, -178.0], [5e3, -897.0], [1e4, 0.0]]]), 200.0),
+        (&drawn, lines(&[&[[0.0, 0.0], [1e3, -598.0], [5e3, -2997.0], [1e4, 0.0]]]), 200.0),
         (&drawn, b"from,to\na,b\n".to_vec(), 200.0),
         (&listed, lines(&[&bent]), 200.0),
         // This one is known to lie elsewhere.
