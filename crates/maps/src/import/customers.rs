@@ -1,5 +1,7 @@
 //! The sites that earlier plans served, and that have so paid for their connections.
 
+use super::exchanges::{self, Fed, Found, Listed, Loads, Start, Told, WALL_METRES};
+use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::hashing::{HashMap, HashSet};
 use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
@@ -9,9 +11,6 @@ use crate::read::kinds::Status;
 use crate::read::place::Place;
 use crate::read::site::Site;
 use indexmap::IndexMap;
-
-/// From the middle of a large building to the end of its drop.
-const WALL_METRES: f64 = 200.0;
 
 /// A site of a plan.
 pub struct Customer {
@@ -23,11 +22,17 @@ pub struct Customer {
     is_at_start: bool,
     /// It is then no customer, and only shows that its file has the plan's sites.
     is_exchange: bool,
+    /// The id of the one that feeds it.
+    exchange: Option<String>,
+    was_served: bool,
+    /// In metres, rounded up, if it was too far.
+    long_route: Option<u32>,
 }
 
 /// Of one file.
 pub struct Earlier {
     pub customers: Vec<Customer>,
+    pub exchanges: Vec<Listed>,
     /// The others follow, and are only duct that it taps. A layer of sites may have those too.
     pub own_cables: usize,
 }
@@ -43,6 +48,7 @@ struct End {
     is_named: bool,
     /// Whether only a drop has that id, which ends short of its site.
     is_short: bool,
+    exchange: Option<String>,
 }
 
 /// By their ids.
@@ -57,16 +63,18 @@ impl Customer {
         let fields = feature.attributes.fields();
         let is_customer = is_of_plan(&fields) && !is_dropped(&fields);
         let point = feature.geometry.ok()?.filter(|own| is_customer && own.shape == Shape::Point)?;
+        let route = fields.text(&["route_metres", "route_metr"]).and_then(|own| own.parse::<f64>().ok());
         Some(Self {
+            long_route: route.filter(|_| fields.flag("too_far") == Some(true)).map(|own| own.ceil() as u32),
             identity: Identity::of(&fields, point.parts[0][0]),
             served_at: fields
                 .flag("served")?
                 .then(|| fields.text(&["served_at", "site"]).unwrap_or_default()),
             premises: count(&fields, &["premises"]).unwrap_or(1),
-            is_at_start: fields
-                .text(&["route_metres", "route_metr"])
-                .is_some_and(|own| own.parse() == Ok(0.0)),
+            is_at_start: route == Some(0.0),
             is_exchange: fields.flag("source") == Some(true),
+            exchange: fields.text(&["exchange"]),
+            was_served: fields.flag("was_served") == Some(true),
         })
     }
 }
@@ -76,10 +84,12 @@ pub fn mark(
     sites: &mut [Site],
     cables: &[Vec<(Geometry, Feature)>],
     statuses: &[Vec<Status>],
-    earlier: Vec<Earlier>,
+    mut earlier: Vec<Earlier>,
     reach: Option<f64>,
-) -> Result<(), Crowded> {
-    mark_opened(sites, cables.iter().flatten().zip(statuses.iter().flatten()))?;
+) -> Result<(), ImportError> {
+    let (exchanges, found) = mark_opened(sites, cables, statuses, &mut earlier)?;
+    let are_needed = exchanges.iter().any(|&own| sites[own].capacity.is_some());
+    let mut loads = Loads { exchanges, found, are_needed, unlisted: Vec::new() };
     let (cables, mut customers): (Vec<_>, Vec<_>) = (cables.iter().zip(earlier))
         .map(|(all, own)| {
             (if own.customers.is_empty() { &all[..] } else { &all[..own.own_cables] }, own.customers)
@@ -87,7 +97,12 @@ pub fn mark(
         .unzip();
     let has_sites = Vec::from_iter(customers.iter().map(|own| !own.is_empty()));
     customers.iter_mut().for_each(|own| own.retain(|site| !site.is_exchange));
-    let dark = Vec::from_iter(cables.iter().zip(statuses).map(|(own, statuses)| dark_ends(own, statuses)));
+    let dark = Vec::from_iter(
+        cables
+            .iter()
+            .zip(statuses)
+            .map(|(own, statuses)| dark_ends(own.iter().map(|own| own.1.attributes.fields()), statuses)),
+    );
     let without_sites = Vec::from_iter((0..cables.len()).filter(|&file| customers[file].is_empty()));
     let apart = Apart::new(without_sites.iter().map(|&file| (cables[file], &dark[file])));
     let alone = cables.iter().zip(&customers).filter(|own| own.0.is_empty() && !own.1.is_empty());
@@ -125,6 +140,11 @@ pub fn mark(
                 let known = pairs.iter().filter_map(|&[site, twin]| Some((named[twin].id.as_ref()?, site)));
                 if !alone.iter().any(|own| are_of_one_plan(own, &ends)) {
                     doubt(sites, &ends, &known.collect(), reach)?;
+                    if loads.are_needed {
+                        load_by_ends(&mut loads, sites, &ends, (&named, &pairs), |id, at| {
+                            !apart.is_dark(id, at)
+                        })?;
+                    }
                 }
             }
             None => sites.iter_mut().for_each(|site| site.may_be_connected = true),
@@ -135,39 +155,80 @@ pub fn mark(
             true => apart.is_dark(end, at),
             false => dark[file].contains(end),
         };
+        let mut fed = Vec::new();
+        let long_routes = Vec::from_iter(own.iter().map(|site| site.long_route));
         let (earlier, is_served): (Vec<_>, Vec<_>) = own
             .into_iter()
-            .map(|Customer { identity, served_at, .. }| {
+            .map(|Customer { identity, served_at, premises, exchange, was_served: is_older, .. }| {
                 let is_served = served_at.is_some_and(|end| !is_dark(&end, identity.at));
+                if loads.are_needed {
+                    let (exchange, premises) = (loads.found.called(exchange.as_ref(), file), premises as u32);
+                    let own = |exchange| Fed { identity: identity.clone(), premises, exchange, is_older };
+                    fed.push(exchange.filter(|_| is_served).map(own));
+                }
                 (identity, is_served)
             })
             .unzip();
-        connect(sites, &earlier, |twin| is_served[twin])?;
+        let pairs = connect(sites, &earlier, |twin| is_served[twin])?;
+        for &[site, twin] in pairs.iter().filter(|own| is_served[own[1]]) {
+            sites[site].built_route = sites[site].built_route.max(long_routes[twin]);
+        }
+        if loads.are_needed {
+            loads.add(sites, fed, &pairs);
+        }
     }
-    Ok(())
+    Ok(loads.finish(sites)?)
 }
 
-/// An exchange is open if an earlier plan's cable starts there, and has been built.
-fn mark_opened<'a>(
+/// Sets which exchanges are open. Returns their places among the sites, and what the plans call them.
+fn mark_opened(
     sites: &mut [Site],
-    cables: impl Iterator<Item = (&'a (Geometry, Feature), &'a Status)>,
-) -> Result<(), Crowded> {
-    let candidates = Vec::from_iter(sites.iter_mut().filter(|site| site.opening().is_some()));
+    cables: &[Vec<(Geometry, Feature)>],
+    statuses: &[Vec<Status>],
+    earlier: &mut [Earlier],
+) -> Result<(Vec<usize>, Found), Crowded> {
+    let has_terms = sites.iter().any(|site| site.opening().is_some() || site.capacity.is_some());
+    let numbers = Vec::from_iter((0..sites.len()).filter(|&own| has_terms && sites[own].is_source));
     let start = |((geometry, cable), status): (&(Geometry, Feature), &Status)| {
-        let fields = Some(cable.attributes.fields()).filter(|own| is_of_plan(own) && !is_dropped(own))?;
-        let id = fields.text(&["exchange"]).filter(|id| fields.text(&["from"]).as_ref() == Some(id))?;
-        let at = geometry.parts[0][0];
-        (!matches!(status, Status::Absent(_))).then_some(([at; 2], (at, id)))
+        Start::of(&cable.attributes.fields(), status, |_| Some(geometry.parts[0][0]))
     };
-    let starts = Vec::from_iter(cables.take_while(|_| !candidates.is_empty()).filter_map(start));
-    let index = Index::new(starts.iter().map(|(corners, own)| (*corners, own))).for_wide_searches();
-    for site in candidates {
-        let Some(place) = site.at.map(|at| Place::new(at, &site.outline)) else { continue };
-        let is_it = |(at, id): &(Position, String)| {
-            place.metres(*at) <= if *id == site.id { NEAR_METRES } else { SAME_METRES }
-        };
-        site.is_connected = index.around(place.at, place.radius + NEAR_METRES)?.into_iter().any(is_it);
+    let told = |((cables, statuses), earlier): ((&Vec<_>, &Vec<_>), &mut Earlier)| Told {
+        listed: std::mem::take(&mut earlier.exchanges),
+        starts: cables.iter().zip(statuses).filter_map(start).collect(),
+    };
+    let files = Vec::from_iter(cables.iter().zip(statuses).zip(earlier).filter(|_| has_terms).map(told));
+    let found = Found::new(&Vec::from_iter(numbers.iter().map(|&own| &sites[own])), &files)?;
+    for (&number, &is_open) in numbers.iter().zip(&found.is_open) {
+        sites[number].is_connected = is_open && sites[number].opening().is_some();
     }
+    Ok((numbers, found))
+}
+
+/// For a plan's cables alone. Fails if an exchange with a capacity has premises that they do not name.
+fn load_by_ends(
+    loads: &mut Loads,
+    sites: &mut [Site],
+    ends: &Ends,
+    (named, pairs): (&[Identity], &[[usize; 2]]),
+    is_lit: impl Fn(&String, Position) -> bool,
+) -> Result<(), ImportError> {
+    let site_of = HashMap::from_iter(pairs.iter().map(|&[site, twin]| (twin, site)));
+    let mut customers = Vec::new();
+    for (id, end) in ends {
+        let exchange = loads.found.called(end.exchange.as_ref(), usize::MAX).filter(|_| is_lit(id, end.at));
+        let known = site_of.get(&customers.len()).map_or(end.premises, |&site| sites[site].premises().into());
+        if let Some(exchange) = exchange.map(|own| &sites[loads.exchanges[own]])
+            && exchange.capacity.is_some()
+            && end.is_fed
+            && end.premises > if end.is_named { known } else { 0 }
+        {
+            return Err(exchanges::in_doubt(exchange));
+        } else if end.is_named {
+            let (identity, premises) = (named[customers.len()].clone(), end.premises.max(0) as u32);
+            customers.push(exchange.map(|exchange| Fed { identity, premises, exchange, is_older: false }));
+        }
+    }
+    loads.add(sites, customers, pairs);
     Ok(())
 }
 
@@ -192,12 +253,11 @@ impl<'a> Apart<'a> {
 }
 
 /// The ends of a plan's cables that lie beyond one that is not built.
-fn dark_ends(cables: &[(Geometry, Feature)], statuses: &[Status]) -> HashSet<String> {
+pub fn dark_ends(cables: impl Iterator<Item = Fields>, statuses: &[Status]) -> HashSet<String> {
     let is_unbuilt = |status: &Status| matches!(status, Status::Absent(_));
     let (mut dark, mut left, mut onward) = (HashSet::default(), Vec::new(), HashMap::<_, Vec<_>>::default());
-    let cables = if statuses.iter().any(is_unbuilt) { cables } else { &[] };
-    for ((_, cable), status) in cables.iter().zip(statuses) {
-        let fields = cable.attributes.fields();
+    let statuses = if statuses.iter().any(is_unbuilt) { statuses } else { &[] };
+    for (status, fields) in statuses.iter().zip(cables) {
         if let (true, [Some(from), Some(to)]) =
             (is_of_plan(&fields), ["from", "to"].map(|end| fields.text(&[end])))
         {
@@ -246,13 +306,14 @@ fn ends<'a>(cables: impl IntoIterator<Item = &'a (Geometry, Feature)>) -> Option
             let end = ends.entry(fields.text(&[column])?).or_insert(End { at, ..End::default() });
             end.premises += sign * premises;
             end.is_fed |= sign > 0;
+            end.exchange = end.exchange.take().or_else(|| fields.text(&["exchange"]));
         }
         exchanges.extend(fields.text(&["exchange"]));
-        drops.extend(fields.text(&["site"]).zip(polyline.last().copied()));
+        drops.extend(fields.text(&["site"]).zip(polyline.last().map(|&at| (at, fields.text(&["exchange"])))));
     }
     // A drop may stop where it comes within reach.
-    for (id, at) in drops {
-        ends.entry(id).or_insert(End { at, is_fed: true, is_short: true, ..End::default() });
+    for (id, (at, exchange)) in drops {
+        ends.entry(id).or_insert(End { at, is_fed: true, is_short: true, exchange, ..End::default() });
     }
     for (id, end) in &mut ends {
         end.is_named =

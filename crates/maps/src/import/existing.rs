@@ -1,6 +1,7 @@
 //! What is there already: layers of cable, and earlier plans.
 
 use super::customers::{Customer, Earlier};
+use super::exchanges::Listed;
 use super::{inherited, joints};
 use crate::ImportError;
 use crate::earth;
@@ -29,12 +30,7 @@ pub type Cables = Vec<(Geometry, Feature)>;
 /// Its cables, and what it tells of sites if it is a plan.
 pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, Earlier), ImportError> {
     let has_only_sites = file.layer.is_some_and(|layer| layer.eq_ignore_ascii_case("sites"));
-    // A plan may come without its sites.
-    let read_sites = || {
-        let mut sites = reader.read(file, Purpose::Sites).unwrap_or_default();
-        retain(&mut sites, |site| is_of_plan(&site.attributes.fields()));
-        sites
-    };
+    let read_sites = || sites_of_plan(file, reader);
     let (mut sites, mut cables) = (if has_only_sites { read_sites() } else { Vec::new() }, Vec::new());
     let mut is_half_a_plan = !sites.is_empty();
     if sites.is_empty() {
@@ -63,8 +59,16 @@ pub fn read(file: &Dataset, reader: Reader, region: &Region) -> Result<(Cables, 
         let duct = Source { bytes: duct, ..file.file }.into();
         cables.extend(Reader::plain(reader.budget).read_near(&duct, Purpose::Cables, region)?);
     }
+    let exchanges = sites.par_iter().filter_map(Listed::of).collect();
     let customers = sites.into_par_iter().filter_map(Customer::of).collect();
-    Ok((cables, Earlier { customers, own_cables }))
+    Ok((cables, Earlier { customers, exchanges, own_cables }))
+}
+
+/// A plan may come without them.
+pub fn sites_of_plan(file: &Dataset, reader: Reader) -> Vec<Feature> {
+    let mut sites = reader.read(file, Purpose::Sites).unwrap_or_default();
+    retain(&mut sites, |site| is_of_plan(&site.attributes.fields()));
+    sites
 }
 
 /// Of each of a file's cables.

@@ -142,6 +142,7 @@ impl Gathered {
                 let is_named_alike =
                     other.name == site.name || (other.name == other.id && site.name == site.id);
                 match sign {
+                    _ if is_in_a_customer(site, other) || is_in_a_customer(other, site) => false,
                     Sign::Id => own.has_id && theirs.has_id && other.id == site.id,
                     Sign::All => may_be_one && is_named_alike && earth::key(there) == earth::key(at),
                     Sign::Name => may_be_one && is_named_alike,
@@ -150,6 +151,11 @@ impl Gathered {
         };
         site.at.into_iter().flat_map(near)
     }
+}
+
+/// A candidate may stay closed, and its building must then still be served. So those are two sites.
+fn is_in_a_customer(candidate: &Site, building: &Site) -> bool {
+    candidate.opening().is_some() && !candidate.is_required && !building.is_source && !building.is_unwanted
 }
 
 fn rename(site: &mut Site, id: String) {
@@ -219,6 +225,10 @@ fn merge((site, stated): (&mut Site, &mut Stated), (mut later, mut own): (Site, 
         gate: _,
         is_connected: _,
         may_be_connected: _,
+        fed_by: _,
+        is_kept: _,
+        load: _,
+        built_route: _,
         stays: _,
         is_too_far: _,
     } = later;

@@ -1,6 +1,7 @@
 //! An import: it runs the stages in turn, along roads or between towns.
 
 mod customers;
+mod exchanges;
 mod existing;
 mod gathered;
 mod inherited;
@@ -10,6 +11,7 @@ mod request;
 mod roads;
 mod sites;
 mod towns;
+mod towns_served;
 
 pub use request::{Import, Imported, Refusal, Unwritten};
 

@@ -1,19 +1,21 @@
 //! Towns and candidate routes, as sheets or layers, become an instance file.
 
 use super::request::{Import, Imported, Unwritten};
+use super::towns_served::{Built, Plans};
 use crate::amounts::decimal;
 use crate::earth;
 use crate::error::{quote, quote_all};
 use crate::join::bytes_of_cuts;
 use crate::model::legend::Entry;
 use crate::model::openings;
+use crate::model::stated::Stated;
 use crate::model::terms::Terms;
 use crate::price::avoid::Areas;
 use crate::read::gis::{Dataset, Purpose, Reader};
 use crate::read::kinds::Setting;
 use crate::read::ledger::Ledger;
 use crate::read::sheet::columns::{Form, SERVE};
-use crate::read::site::{FORGONE_NOTE, Site};
+use crate::read::site::{Demand, FORGONE_NOTE, Site};
 use crate::read::sites::Sites;
 use crate::read::table::{DecimalMark, Rival, Table};
 use crate::read::tags::status::{self, Cable};
@@ -22,6 +24,7 @@ use crate::towns::network::{Network, Town};
 use crate::towns::{examples, lines, propose, routes};
 use crate::{Budget, ImportError, limits};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use steiner::format::Amount;
 
 /// What a town and its proposed routes take. The figures are measured, and a test holds a peer to them.
@@ -46,6 +49,9 @@ struct Words {
     terms: Terms,
     /// The exchanges that cost something to open, each with that and whether it is required.
     openings: Vec<(u32, Amount, bool)>,
+    /// If any exchange has an opening cost or a capacity: all of them, each with its town.
+    exchanges: Vec<(usize, Site)>,
+    stated: Stated,
 }
 
 /// What the file of towns shows of the files that refer to it.
@@ -89,7 +95,7 @@ impl Import<'_> {
             let gate = openings::add_gate(&mut draft, town, cost, is_required);
             draft.legend.extend(stated.map(|cost| Entry::Gate(town, gate, cost)));
         }
-        remarks.extend(limits::impose(&mut draft, self.limit()?, Default::default())?);
+        remarks.extend(limits::impose(&mut draft, self.limit()?, words.stated)?);
         Ok(Imported {
             remarks,
             warnings: Vec::from_iter(is_in_km.then(|| warning.into())),
@@ -134,6 +140,14 @@ impl Import<'_> {
             words.openings.extend(town.opening().map(|cost| (vertex, cost.clone(), town.is_required)));
             words.legend.extend(town.is_required.then_some(Entry::Required(vertex)));
         }
+        if !words.openings.is_empty() || !words.terms.capacities.is_empty() {
+            words.exchanges = all
+                .iter()
+                .enumerate()
+                .filter(|own| own.1.is_source)
+                .map(|(town, own)| (town, own.clone()))
+                .collect();
+        }
 
         let town = |(site, row): (Site, _)| {
             let position = site.at.ok_or_else(|| table.row_fault(row, "it has no shape"))?;
@@ -177,6 +191,7 @@ impl Import<'_> {
             return Err(ImportError(doubt.clone()));
         }
         let (mut built, mut earlier) = (0, Earlier::default());
+        let mut plans = Plans::default();
         for existing in &self.existing {
             let mut table = Table::read(existing, Form::EXISTING, Purpose::Cables, &self.hints, reader)?;
             check_place(&table, network, signs)?;
@@ -194,8 +209,10 @@ impl Import<'_> {
                 budget,
             )?;
             earlier.add(&table);
+            let passes = Arc::new(plans.add(existing, (&table, &statuses), &network.towns, reader));
             words.notes.extend(routes::leave_out_unbuilt(&mut table, statuses));
-            drawn.extend(routes::read_existing(&table, network, &mut words.notes)?);
+            let cables = routes::read_existing(&table, network, &mut words.notes)?.into_iter();
+            drawn.extend(cables.map(|cable| lines::Drawn { passes: Some(passes.clone()), ..cable }));
             built += table.rows.len();
         }
         words
@@ -208,10 +225,37 @@ impl Import<'_> {
             let notes = lines::add(network, drawn, routes::MOST_DECIMAL_PLACES);
             words.notes.extend(notes.map_err(|fault| ImportError::in_file(file, fault))?);
         }
-        words.openings.retain(|&(town, ..)| !earlier.has_opened(network, town as usize - 1));
-        words
-            .legend
-            .extend(earlier.served(network).into_iter().map(|town| Entry::WasServed(town as u32 + 1)));
+        let built = plans.finish(&words.exchanges, &network.towns)?;
+        let served = earlier.served(network, &built.served);
+        words.build_on(built, served, network)
+    }
+}
+
+impl Words {
+    /// An opening is paid once. Where there are capacities, built customers stay connected and count against them.
+    fn build_on(
+        &mut self,
+        built: Built,
+        served: Vec<usize>,
+        network: &mut Network,
+    ) -> Result<(), ImportError> {
+        self.openings.retain(|&(town, ..)| !built.open.contains(&(town as usize - 1)));
+        for ((town, exchange), load) in self.exchanges.iter().zip(built.loads).filter(|own| own.1 > 0) {
+            if let Some(capacity) = self.terms.capacities.get_mut(town) {
+                *capacity = limits::room(&exchange.name, *capacity, load)?;
+                *self.stated.load.get_or_insert(0) += u64::from(load);
+            }
+        }
+        for town in served {
+            let (demand, number) = (&mut network.towns[town].demand, town as u32 + 1);
+            self.legend.push(Entry::WasServed(number));
+            if let Some(Demand::Prize(revenue)) = demand
+                && !self.terms.capacities.is_empty()
+            {
+                self.legend.extend(decimal(revenue).map(|revenue| Entry::Revenue(number, revenue)));
+                *demand = Some(Demand::Required);
+            }
+        }
         Ok(())
     }
 }

@@ -1,6 +1,8 @@
 //! What is given to be joined, and what comes of it.
 
 use crate::earth::Position;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 /// What is this close to a line lies on it. Six decimals of a degree can be off by almost as much.
 pub const TOUCH_METRES: f64 = 0.2;
@@ -21,6 +23,8 @@ pub struct Line {
     pub storeys: [u32; 2],
     /// Whether it is cable that is built. The other lines are drawn to their points as if it were not there.
     pub is_built: bool,
+    /// The points that it is known to pass by, and that are not drawn to it.
+    pub passes: Option<Arc<BTreeSet<usize>>>,
 }
 
 pub struct Joined {

@@ -131,12 +131,12 @@ pub fn find(
     snapped.extend(meetings.snap_ends(lines, true, reach)?);
     for place in 0..meetings.point_at.len() {
         let is_alone = meetings.uses[place] == 0 && !snapped.contains(&place);
-        if is_alone && meetings.snap_to_line(place, &segments, reach, true)? {
+        if is_alone && meetings.snap_to_line(place, (lines, &segments), reach, true)? {
             snapped.insert(place);
         }
         // Built cable never keeps a point from the line that it would have had.
         let is_alone = meetings.new_uses[place] == 0 && !joined_to_new.contains(&place);
-        if is_alone && meetings.snap_to_line(place, &segments, reach, false)? {
+        if is_alone && meetings.snap_to_line(place, (lines, &segments), reach, false)? {
             snapped.insert(place);
         }
     }
@@ -335,11 +335,14 @@ impl Meetings {
     fn snap_to_line(
         &mut self,
         place: Place,
-        segments: &Index<Segment>,
+        (lines, segments): (&[Line], &Index<Segment>),
         reach: f64,
         may_be_built: bool,
     ) -> Result<bool, Crowded> {
         let mut near = segments.around(self.positions[place], reach)?;
+        near.retain(|own| {
+            lines[own.0].passes.as_ref().is_none_or(|all| !all.contains(&self.point_at[place]))
+        });
         near.sort_unstable();
         let mut feet = Vec::from_iter(near.into_iter().map(|segment| self.foot(place, segment)));
         feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));

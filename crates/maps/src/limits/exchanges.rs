@@ -15,18 +15,21 @@ use rayon::prelude::*;
 use std::collections::BTreeSet;
 
 const RULE: &str = "Exchanges that may serve no more premises than their capacity, and share no cable";
+const LOAD: &str = "Other premises, which earlier plans connected, and which are taken off those capacities";
 
 /// Returns its notes, if any exchange has a capacity. It fails if those are too few.
 pub fn impose(draft: &mut Draft, stated: &mut Stated) -> Result<Vec<String>, ImportError> {
     let has_terms = |site: &Site| site.is_source && (site.capacity.is_some() || site.gate.is_some());
+    let mut load = stated.load.unwrap_or(0);
     if draft.legend.par_iter().filter_map(Entry::site).any(has_terms) {
-        draft.terms = of_sites(draft)?;
+        (draft.terms, load) = of_sites(draft)?;
     }
     settle_candidates(draft);
     set_aside(draft, stated);
-    match (shortfall(draft), draft.terms.capacities.len()) {
-        (Some(words), _) => Err(ImportError(words)),
-        (None, count) => Ok(Vec::from_iter((count > 0).then(|| format!("{RULE}: {count}.")))),
+    let (count, load) = (draft.terms.capacities.len(), (load > 0).then(|| format!("{LOAD}: {load}.")));
+    match shortfall(draft) {
+        Some(words) => Err(ImportError(Vec::from_iter([words].into_iter().chain(load)).join(". "))),
+        None => Ok((count > 0).then(|| format!("{RULE}: {count}.")).into_iter().chain(load).collect()),
     }
 }
 
@@ -48,7 +51,17 @@ pub fn lift(draft: &mut Draft, stated: &mut Stated) {
     if !stated.premises.is_empty() {
         draft.terms.premises = std::mem::take(&mut stated.premises).into_iter().filter_map(own).collect();
     }
-    remove_notes(draft, &[RULE]);
+    remove_notes(draft, &[RULE, LOAD]);
+}
+
+/// What the `load` of earlier plans leaves of an exchange's capacity.
+pub fn room(exchange: &str, capacity: u32, load: u32) -> Result<u32, ImportError> {
+    capacity.checked_sub(load).ok_or_else(|| {
+        let name = quote(exchange);
+        ImportError(format!(
+            "earlier plans put {load} premises on {name}, whose `capacity` of {capacity} is its total"
+        ))
+    })
 }
 
 /// In words, if the capacities are too few for what must be served.
@@ -65,7 +78,13 @@ pub fn shortfall(draft: &Draft) -> Option<String> {
     Some(section.shortfalls((draft.positions.len(), edges), &roots, required).first()?.in_words(names))
 }
 
-fn of_sites(draft: &Draft) -> Result<Terms, ImportError> {
+/// Also returns the premises that are taken off the capacities: the built customers that are no part of the problem.
+fn of_sites(draft: &Draft) -> Result<(Terms, u64), ImportError> {
+    let (mut absent, mut total) = (HashMap::<_, u32>::default(), 0);
+    for site in draft.legend.iter().filter_map(Entry::site).filter(|site| site.vertex.is_none()) {
+        let load = absent.entry(site.fed_by.as_deref()).or_default();
+        *load = load.saturating_add(site.premises());
+    }
     let (mut terms, mut exchanges, mut grounds) = (Terms::default(), HashMap::default(), HashMap::default());
     let own = |number: u32| number as usize - 1;
     for site in draft.legend.iter().filter_map(Entry::site) {
@@ -80,9 +99,11 @@ fn of_sites(draft: &Draft) -> Result<Terms, ImportError> {
             )));
         }
         let gate = site.gate.map(own).filter(|gate| draft.demands.get(gate) == Some(&Demand::Root));
-        terms
-            .capacities
-            .extend(site.capacity.filter(|_| site.is_source).map(|most| (gate.unwrap_or(vertex), most)));
+        if let Some(most) = site.capacity.filter(|_| site.is_source) {
+            let load = site.load.saturating_add(absent.get(&Some(&*site.id)).copied().unwrap_or(0));
+            terms.capacities.insert(gate.unwrap_or(vertex), room(&site.name, most, load)?);
+            total += u64::from(load);
+        }
         terms.gates.extend(gate);
         grounds.extend(gate.map(|gate| (vertex, gate)));
     }
@@ -97,7 +118,7 @@ fn of_sites(draft: &Draft) -> Result<Terms, ImportError> {
             }
         }
     }
-    Ok(terms)
+    Ok((terms, total))
 }
 
 /// A candidate is opened if a forced route lies on its ground. Candidates that all have one bare drop need no rule.

@@ -11,6 +11,7 @@ mod routes;
 mod shortest;
 mod trenches;
 
+pub use exchanges::room;
 pub use routes::lift as lift_limit;
 
 use crate::ImportError;

@@ -8,13 +8,15 @@ use crate::model::buildings::Buildings;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
 use crate::model::limit::{Fate, Limit, Routes, TooFar};
-use crate::read::site::Demand;
+use crate::read::site::{Demand, Site};
 use crate::{ImportError, earth};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 
 const RULE: &str = "No route from an exchange is over";
 const TOO_FAR: &str = "Sites that are too far for that";
+/// A plan's cable may measure so many millimetres more once it is imported.
+const ROUNDING: u32 = 1000;
 
 pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportError> {
     if !draft.legend.iter().any(|entry| matches!(entry, Entry::Geographic)) {
@@ -42,6 +44,12 @@ pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportErro
                 fates.insert(site, Fate::Served);
             }
             _ => stranded.push(site),
+        }
+    }
+    if limit.too_far == Some(TooFar::Serve) {
+        for (site, route) in built_routes(draft).into_iter().filter(|own| own.1 > most + ROUNDING) {
+            allowances.entry(site).and_modify(|own| *own = route.max(*own)).or_insert(route);
+            fates.insert(site, Fate::Served);
         }
     }
     if let Some(longest) = stranded.iter().filter_map(|&site| shortest.to(site)).max() {
@@ -89,6 +97,17 @@ pub fn lift(draft: &mut Draft) -> Result<Option<Limit>, ImportError> {
     edits::undo(draft, |entry| matches!(entry, Entry::MaxRoute(_) | Entry::TooFar(..)));
     remove_notes(draft, &[RULE, TOO_FAR]);
     Ok(limit)
+}
+
+/// Built cable offers drops and links that its plan did not have, and so shorter routes. They must not make that plan too long,
+/// so a site that it served though it was too far may keep its route. In millimetres.
+fn built_routes(draft: &Draft) -> Vec<(usize, u32)> {
+    let route = |site: &Site| {
+        let vertex = site.vertex.map(|own| own as usize - 1).filter(|_| site.built_route.is_some())?;
+        (draft.demands.get(&vertex) == Some(&Demand::Required)).then_some(())?;
+        Some((vertex, site.built_route?.saturating_mul(1000).saturating_add(ROUNDING)))
+    };
+    draft.legend.par_iter().filter_map(Entry::site).filter_map(route).collect()
 }
 
 /// Cable that passes through a town serves it, which the limit forbids.

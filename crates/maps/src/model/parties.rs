@@ -1,5 +1,5 @@
 //! A demand point is one vertex, unless connections have fees. Then one flat may pay and the next not, so each *party* has a vertex:
-//! the sites that are on the same terms, or all that owe no fee.
+//! the sites that are on the same terms, or all that owe no fee. A customer that is kept takes no new neighbour along.
 
 use super::draft::Draft;
 use crate::hashing::HashMap;
@@ -23,10 +23,10 @@ pub fn split(
         let (site, point) = (&mut sites[number], &vertices[number]);
         site.vertex = None;
         let Some(point) = *point else { continue };
-        let terms = site.fee.as_ref().map(|_| {
+        let terms = (site.fee.is_some() || site.is_kept).then(|| {
             Box::new((
                 site.prize().map(ToString::to_string),
-                site.is_required,
+                site.is_required || site.is_kept,
                 site.is_protected,
                 site.premises(),
             ))

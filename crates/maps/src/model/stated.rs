@@ -23,6 +23,9 @@ pub struct Stated {
     /// Of all towns, while no capacity counts them.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub premises: BTreeMap<u32, u32>,
+    /// The premises that earlier plans connected, and that are no towns to serve now. The capacities are what they leave.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub load: Option<u64>,
     /// 0.6 kept no such record, so what comes from one of its files may have lost some of these terms.
     #[serde(skip_serializing_if = "Not::not")]
     pub may_lack_protection: bool,

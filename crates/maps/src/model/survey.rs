@@ -54,6 +54,7 @@ impl Survey {
     pub fn draft(self, budget: &Budget) -> Result<Drafted, ImportError> {
         let Self { mut streets, mut sites, ground, rules, mut report, notes: own_notes, is_variant } = self;
         let scale = Scale { places: ground.tariffs.places() };
+        site::keep_customers(&mut sites);
         let is_too_fine =
             |site: &&mut Site| site.revenue.as_ref().is_some_and(|own| own.units(scale).is_none());
         for site in Vec::from_par_iter(sites.par_iter_mut().filter(is_too_fine)) {

@@ -12,6 +12,7 @@ pub const SAME_METRES: f64 = 3.0;
 const MOVED_METRES: f64 = 100.0;
 
 /// What a site is known by.
+#[derive(Clone)]
 pub struct Identity {
     pub id: Option<String>,
     pub name: Option<String>,

@@ -3,8 +3,9 @@
 use super::gis::Attributes;
 use super::place::Outline;
 use crate::earth::Position;
-use crate::hashing::HashMap;
+use crate::hashing::{HashMap, HashSet};
 use api::Decimal;
+use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::ops::Not;
 use steiner::format::Amount;
@@ -67,6 +68,18 @@ pub struct Site {
     /// Whether a plan that came without its sites may have.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub may_be_connected: bool,
+    /// The id of the exchange that an earlier plan put it on. It is kept only where some exchange has a capacity.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fed_by: Option<Box<str>>,
+    /// Whether it [stays connected](keep_customers) for that.
+    #[serde(rename = "kept", default, skip_serializing_if = "Not::not")]
+    pub is_kept: bool,
+    /// Of an exchange with a capacity: the premises that earlier plans put on it, and that are not among the sites.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub load: u32,
+    /// The metres of its route in an earlier plan that served it though it was too far.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub built_route: Option<u32>,
     /// Whether it is to be served whatever that costs.
     #[serde(rename = "required", default, skip_serializing_if = "Not::not")]
     pub is_required: bool,
@@ -89,6 +102,10 @@ pub struct Site {
     /// In a plan: its shortest route is over the limit.
     #[serde(skip)]
     pub is_too_far: bool,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 fn write<S: Serializer>(revenue: &Option<Amount>, out: S) -> Result<S::Ok, S::Error> {
@@ -120,13 +137,22 @@ impl Site {
 
     /// What a plan forgoes by leaving it out, if it may.
     pub fn prize(&self) -> Option<&Amount> {
-        self.revenue.as_ref().filter(|_| !self.is_required && !self.is_source)
+        self.revenue.as_ref().filter(|_| !self.is_required && !self.is_kept && !self.is_source)
     }
 
     pub fn demand(&self) -> Option<Demand> {
         let own = || self.prize().cloned().map_or(Demand::Required, Demand::Prize);
         if self.is_source { Some(Demand::Root) } else { (!self.is_unwanted).then(own) }
     }
+}
+
+/// A capacity could make it pay to unplug a built customer for a new one. So each must be served while its exchange is there.
+pub fn keep_customers(sites: &mut [Site]) {
+    let exchanges = sites.par_iter().filter(|site| site.is_source).map(|site| site.id.clone());
+    let exchanges: HashSet<_> = exchanges.collect();
+    sites
+        .par_iter_mut()
+        .for_each(|site| site.is_kept = site.fed_by.as_deref().is_some_and(|id| exchanges.contains(id)));
 }
 
 /// Of each vertex whose sites have any.

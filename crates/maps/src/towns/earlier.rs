@@ -7,6 +7,7 @@ use crate::read::sheet::columns::{FROM, TO};
 use crate::read::site::Demand;
 use crate::read::table::Table;
 use disjoint::DisjointSet;
+use std::collections::BTreeSet;
 
 /// For each end of a plan's cable, by its id: the premises beyond the cables that leave it, and those that enter it.
 #[derive(Default)]
@@ -26,14 +27,8 @@ impl Earlier {
         }
     }
 
-    /// Whether its cable starts at this town, and some of that has been built.
-    pub fn has_opened(&self, network: &Network, town: usize) -> bool {
-        matches!(self.0.get(&network.towns[town].id), Some([Some(_), None]))
-            && network.routes.iter().any(|route| route.is_existing && route.ends.contains(&town))
-    }
-
-    /// Those that built cable joins to an exchange, or with none to another town.
-    pub fn served(&self, network: &Network) -> Vec<usize> {
+    /// Those that built cable joins to an exchange, or with none to another town. `listed` are those that a plan's towns call served.
+    pub fn served(&self, network: &Network, listed: &BTreeSet<usize>) -> Vec<usize> {
         if self.0.is_empty() {
             return Vec::new();
         }
@@ -54,7 +49,11 @@ impl Earlier {
             ends => ends.is_some(),
         };
         towns
-            .filter(|&town| was_served(town) && is_lit(town) && exchanges.binary_search(&town).is_err())
+            .filter(|&town| {
+                (listed.contains(&town) || was_served(town))
+                    && is_lit(town)
+                    && exchanges.binary_search(&town).is_err()
+            })
             .collect()
     }
 }

@@ -4,7 +4,8 @@ use super::examples::list;
 use super::network::{Network, Route};
 use crate::earth::Position;
 use crate::join::{self, Crowded, Gap, Joined, Line};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 use steiner::graph::TOO_DEAR;
 
 /// A line's end and a town are joined across a gap of up to this.
@@ -20,6 +21,8 @@ pub struct Drawn {
     pub polyline: Vec<Position>,
     pub cost: u64,
     pub is_existing: bool,
+    /// Of a plan's cable: the towns that its plan lists, which it meets only at its ends.
+    pub passes: Option<Arc<BTreeSet<usize>>>,
 }
 
 /// Adds the lines to the network's routes. Returns what a reader of the plan should know (rule 12).
@@ -28,6 +31,7 @@ pub fn add(network: &mut Network, mut drawn: Vec<Drawn>, most_places: u32) -> Re
         positions: std::mem::take(&mut drawn.polyline),
         may_snap: drawn.towns.map(|town| town.is_none()),
         is_built: drawn.is_existing,
+        passes: drawn.passes.take(),
         ..Line::default()
     };
     let lines: Vec<_> = drawn.iter_mut().map(line).collect();

@@ -163,7 +163,7 @@ fn add(
             }
             let [from, to] = towns.map(place);
             let polyline = from.into_iter().chain(line).chain(to).collect();
-            drawn.push(Drawn { feature: row.number, towns, polyline, cost, is_existing });
+            drawn.push(Drawn { feature: row.number, towns, polyline, cost, is_existing, passes: None });
         }
     }
     let lines = if is_existing { "Existing cables" } else { "Routes" };

@@ -201,7 +201,9 @@ impl Change {
             return Err(ImportError("name a change".into()));
         }
         let reach = draft.recipe().and_then(|recipe| recipe.rules.reach);
-        insides::complete(&mut draft, reach, budget)?;
+        if !is_imported_again || self.force.len() + self.ban.len() > 0 {
+            insides::complete(&mut draft, reach, budget)?;
+        }
         imported.remarks.extend(limits::impose(&mut draft, limit, stated)?);
         imported.warnings.extend(sites::newly_exempt(&draft, &were_exempt).filter(|_| limit == old_limit));
         let lost = draft.cut_off();

@@ -27,10 +27,12 @@ pub fn options(draft: &Draft) -> BTreeMap<usize, u64> {
             Entry::Site(site) => {
                 let Some(vertex) = site.vertex.map(own) else { continue };
                 *premises.entry(vertex).or_default() += u64::from(site.premises());
-                fixed.extend(site.is_required.then_some(vertex));
+                fixed.extend((site.is_required || site.is_kept).then_some(vertex));
+                has_prizes |= site.is_kept && site.revenue.is_some() && !site.is_required;
             }
             Entry::Premises(town, count) => _ = premises.insert(own(*town), (*count).into()),
             Entry::Required(town) => _ = fixed.insert(own(*town)),
+            Entry::WasServed(town) if !draft.terms.capacities.is_empty() => _ = fixed.insert(own(*town)),
             Entry::Held(_, revenue) => has_prizes |= revenue.is_some(),
             Entry::Forced(edge, stub) => {
                 let edges = [edge, stub].into_iter().filter_map(|edge| draft.edges.get(edge.wrapping_sub(1)));

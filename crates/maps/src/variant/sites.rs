@@ -118,6 +118,14 @@ pub fn change_in_graph(draft: &mut Draft, stated: &Stated, text: &str) -> Result
             draft.name(site)
         )));
     }
+    let was_served =
+        draft.legend.iter().any(|entry| matches!(entry, Entry::WasServed(own) if *own == number));
+    if was_served && !draft.terms.capacities.is_empty() && demand != Some(Demand::Required) {
+        return Err(ImportError(format!(
+            "an earlier plan served {}, so it counts against a `capacity`; import it with its new terms",
+            draft.name(site)
+        )));
+    }
     let is_held = draft.legend.iter().any(|entry| matches!(entry, Entry::Held(own, None) if *own == number));
     let was = draft.demands.get(&site).filter(|_| !is_held).cloned();
     if stated.may_lack_protection && was.is_none() && demand.is_some() && !draft.protected.contains(&site) {

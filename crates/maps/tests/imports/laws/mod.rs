@@ -7,5 +7,7 @@ mod figures;
 mod neighbours;
 mod quarters;
 mod routes;
+mod ruled;
+mod rules;
 mod targets;
 mod village;

@@ -1,0 +1,155 @@
+//! An earlier plan is more than free cable: it has opened exchanges, and put customers on them.
+
+use crate::town::{Solved, Town, dataset, layer, lines, point};
+use gridwise_maps::{Budget, Import, TooFar};
+use serde_json::{Value, json};
+
+fn exchange(id: &str, east: f64, mut terms: Value) -> Value {
+    (terms["id"], terms["source"]) = (json!(id), json!(1));
+    point([east, 10.0], terms)
+}
+
+fn house(id: &str, east: f64, revenue: u32) -> Value {
+    point([east, 10.0], json!({"id": id, "revenue": revenue}))
+}
+
+fn street(sites: &[&[Value]], earlier: Option<&Solved>) -> Town {
+    let (roads, existing) =
+        (lines(&[&[[0.0, 0.0], [2000.0, 0.0]]]), earlier.map(|own| own.geopackage.clone()));
+    Town { roads, sites: layer(sites.concat()), existing, ..Town::default() }
+}
+
+fn towns(sites: &[&[Value]], earlier: Option<&Solved>) -> Solved {
+    let sites = layer(sites.concat());
+    let existing = Vec::from_iter(earlier.map(|own| dataset(&own.geopackage)));
+    let import =
+        Import { towns: Some(dataset(&sites)), existing, price_per_km: Some(1e3), ..Import::default() };
+    Solved::new(import.run(&Budget::unlimited()).unwrap().file)
+}
+
+const BOTH: [fn(&[&[Value]], Option<&Solved>) -> Solved; 2] =
+    [|sites, earlier| street(sites, earlier).plan(), towns];
+
+fn served(plan: &Solved) -> String {
+    let sites = plan.those("status", "served").into_iter().filter(|own| own["source"] != true);
+    sites.filter_map(|own| own["site"].as_str().or(own["town"].as_str())).collect()
+}
+
+fn only(plan: &Solved, is_kept: impl Fn(&Value) -> bool) -> Vec<u8> {
+    layer(plan.map["features"].as_array().unwrap().iter().filter(|own| is_kept(&own["properties"])).cloned())
+}
+
+#[test]
+fn built_customers_stay_connected_and_fill_their_exchange_whether_they_are_listed_or_not() {
+    let (x, old) =
+        ([exchange("x", 0.0, json!({"capacity": 3}))], [house("a", 100.0, 9000), house("b", 200.0, 9000)]);
+    let new = [house("c", 300.0, 20_000), house("d", 400.0, 10_000)];
+    for plan in BOTH {
+        let first = plan(&[&x, &old], None);
+        let all = plan(&[&x, &old, &new], Some(&first));
+        assert_eq!((&*served(&all), all.billed("total", "income")), ("abc", 20_000.0));
+        assert_eq!(served(&plan(&[&x, &new], Some(&first))), "c");
+        assert_eq!(served(&plan(&[&x, &old[..1], &new], Some(&first))), "ac");
+        assert_eq!(served(&all.what_if(json!({"per_premise": 0}))), "ab");
+    }
+    let first = street(&[&x, &old], None).plan();
+    let next = street(&[&x, &old, &new], Some(&first));
+    assert_eq!(served(&next.plan().what_if(json!({"site": ["a=skip", "b=1"]}))), "bc");
+    let cables = Some(only(&first, |own| own["kind"] == "cable"));
+    assert_eq!(served(&Town { existing: cables, ..street(&[&x, &new], None) }.plan()), "c");
+    let small = street(&[&[exchange("x", 0.0, json!({"capacity": 1}))], &new], Some(&first));
+    assert!(small.fault().contains("earlier plans put 2 premises on `x`"));
+}
+
+#[test]
+fn a_built_customer_takes_no_new_neighbour_along() {
+    let (x, old) = ([exchange("x", 0.0, json!({"capacity": 1}))], [house("a", 100.0, 9000)]);
+    let first = street(&[&x, &old], None).plan();
+    assert_eq!(served(&street(&[&x, &old, &[house("b", 100.0, 9000)]], Some(&first)).plan()), "a");
+}
+
+#[test]
+fn cables_alone_that_do_not_name_a_full_exchanges_customers_are_refused() {
+    let sites =
+        [exchange("x", 0.0, json!({"capacity": 5})), house("a", 100.0, 9000), house("b", 100.0, 9000)];
+    let existing = Some(only(&street(&[&sites], None).plan(), |own| own["kind"] == "cable"));
+    assert!(Town { existing, ..street(&[&sites], None) }.fault().contains("against the `capacity` of `x`"));
+}
+
+#[test]
+fn each_opening_is_paid_once() {
+    let size =
+        |id, east, cost, capacity| exchange(id, east, json!({"opening_cost": cost, "capacity": capacity}));
+    let (sizes, old) =
+        ([size("small", 0.0, 5000, 1), size("large", 2.0, 90_000, 100)], [house("a", 100.0, 9000)]);
+    let flats = [point([200.0, 10.0], json!({"id": "flats", "premises": 20}))];
+    let first = street(&[&sizes, &old], None).plan();
+    assert_eq!(first.billed("opening", "cost"), 5000.0);
+    for existing in [first.geojson.clone(), only(&first, |own| own["kind"] == "cable")] {
+        let next = Town { existing: Some(existing), ..street(&[&sizes, &old, &flats], None) };
+        assert_eq!(next.plan().billed("opening", "cost"), 90_000.0);
+    }
+    assert_eq!(street(&[&sizes[1..], &flats], Some(&first)).plan().billed("opening", "cost"), 90_000.0);
+
+    let idle =
+        [exchange("w", 0.0, json!({})), exchange("e", 2000.0, json!({"opening_cost": 5000, "required": 1}))];
+    for plan in BOTH {
+        let first = plan(&[&idle, &old], None);
+        let second = plan(&[&idle, &old], Some(&first));
+        assert_eq!([&first, &second].map(|own| own.billed("opening", "cost")), [5000.0, 0.0]);
+    }
+}
+
+#[test]
+fn a_building_that_is_also_a_candidate_is_still_served() {
+    let (x, block) =
+        ([exchange("x", 0.0, json!({}))], [point([1000.0, 10.0], json!({"id": "block", "premises": 12}))]);
+    let plan = |cost: u32, earlier: Option<&Solved>, is_first: bool| {
+        let (town, candidate) = (
+            street(&[&x, &block], earlier),
+            layer([exchange("block", 1000.0, json!({"opening_cost": cost}))]),
+        );
+        let mut import = town.request();
+        import.sites.insert(usize::from(!is_first), dataset(&candidate));
+        Solved::new(import.run(&Budget::unlimited()).unwrap().file)
+    };
+    for (cost, is_first, total) in [(900_000, false, 1020.0), (900_000, true, 1020.0), (100, false, 120.0)] {
+        let first = plan(cost, None, is_first);
+        assert_eq!(first.cost.round(), total);
+        assert_eq!(first.billed("total", "premises"), 12.0);
+        plan(cost, Some(&first), is_first).assert_costs(0.0);
+    }
+}
+
+#[test]
+fn a_site_that_was_too_far_keeps_its_built_route() {
+    // The exchange gets a drop to the built cable's corner, which it has not to the road's.
+    let roads = lines(&[&[[0.0, 0.0], [100.0, 0.0], [100.0, 400.0]]]);
+    let sites = layer([point([0.0, 70.0], json!({"source": 1})), point([100.0, 400.0], json!({}))]);
+    let rules = gridwise_maps::Rules { drops: 1, ..Default::default() };
+    let town =
+        Town { roads, sites, rules, max_route: Some(300.0), too_far: Some(TooFar::Serve), ..Town::default() };
+    let first = town.plan();
+    first.assert_costs(570.0);
+    Town { existing: Some(first.geopackage), ..town }.plan().assert_costs(0.0);
+}
+
+#[test]
+fn a_plans_cable_meets_no_town_that_it_passed_by() {
+    let sites = layer([
+        exchange("x", 0.0, json!({})),
+        point([500.0, 40.0], json!({"id": "a", "revenue": 50})),
+        house("b", 1000.0, 9000),
+    ]);
+    let plan = |existing| {
+        let routes = Some(dataset(b"from,to,cost\nx,b,100\nx,a,100\n"));
+        Solved::new(
+            Import { towns: Some(dataset(&sites)), routes, existing, ..Import::default() }
+                .run(&Budget::unlimited())
+                .unwrap()
+                .file,
+        )
+    };
+    let first = plan(Vec::new());
+    assert_eq!(served(&plan(vec![dataset(&first.geopackage)])), "b");
+}
