@@ -66,5 +66,5 @@ A test of this first expected every running job to be shown with a tree. One tha
 ## Left open
 
 - Only a peer that lacks the file [stores the flag](bugs/a-restart-makes-answers-wait-for-files.md). It is still lost if the last site restarts before any other has heard of the job from it.
-- A job of which no record is left, but only a floor, cannot be forgotten, since a tombstone holds the job's spec. `gridwise recover` gives it up.
+- A job of which no record is left, but only a floor, could not be forgotten [until 0.7](bugs/a-lost-job-could-not-be-forgotten.md).
 - A peer lists a long history at 192 jobs in 2.5 s while their files are on their way. A read of one job does not wait for that, but the list of jobs at that peer does.

@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """Has a released build write the keys and disks of a small fleet, which every later release must open whole.
 
-usage: scripts/record-disks.py BINARY crates/cli/tests/stored/VERSION.tar.zst
+usage: scripts/record-disks.py BINARY crates/cli/tests/stored/VERSION.tar.zst [rivals]
 
 The archive also holds `answers.json`: what that build last said of each job, and the ticket of the proved one.
+With `rivals`, which needs a build up to 0.6, the disks hold different optimal trees of one job instead.
 """
 
 import json
+import random
 import subprocess
 import sys
 import tempfile
@@ -38,8 +40,8 @@ class Fleet:
         addresses = f"--listen {HOST}:{17000 + peer} --api {HOST}:{18000 + peer}"
         return subprocess.Popen([self.binary, "peer", *f"{flags} {addresses}".split()], cwd=self.home)
 
-    def ask(self, *words: str) -> Json:
-        flags = ["--json", "--patience", "60", "--client", "client.toml", "--peer", f"{HOST}:18000"]
+    def ask(self, *words: str, peer: int = 0) -> Json:
+        flags = ["--json", "--patience", "60", "--client", "client.toml", "--peer", f"{HOST}:{18000 + peer}"]
         done = subprocess.run([self.binary, *words, *flags], cwd=self.home, stdout=subprocess.PIPE, check=False)
         return dict(json.loads(done.stdout))
 
@@ -60,6 +62,14 @@ class Fleet:
         assert answer["status"] == "running", answer
         return answer
 
+    def run_alone(self, peers: list[int]) -> None:
+        """Kills all, and runs just these for as long as a small job takes."""
+        for peer in self.peers:
+            peer.kill()
+            peer.wait()
+        self.peers = [self.start(peer) for peer in peers]
+        time.sleep(20)
+
     def stop(self) -> None:
         for peer in self.peers:
             peer.terminate()
@@ -79,12 +89,36 @@ def play(fleet: Fleet) -> Json:
     return {**answers, "running": fleet.search("running"), "ticket": ticket, "query": QUERY, "file": PATH}
 
 
-def main(binary: str, archive: str) -> None:
+def grid(seed: int, side: int = 30) -> str:
+    """Every edge costs 1, so many trees are optimal."""
+    edges = [(at, at + 1) for at in range(side * side) if (at + 1) % side]
+    edges += [(at, at + side) for at in range(side * side - side)]
+    terminals = random.Random(seed).sample(range(side * side), 90)
+    lines = ["SECTION Graph", f"Nodes {side * side}", f"Edges {len(edges)}"]
+    lines += [*(f"E {a + 1} {b + 1} 1" for a, b in edges), "END", "SECTION Terminals", f"Terminals {len(terminals)}"]
+    return "\n".join([*lines, *(f"T {at + 1}" for at in terminals), "END", "EOF", ""])
+
+
+def play_rivals(fleet: Fleet) -> Json:
+    """One peer proves a job while the others are down, and then they do while it is."""
+    for seed in range(10):
+        (fleet.home / "grid.stp").write_text(grid(seed))
+        job = fleet.ask("submit", "grid.stp")["job"]
+        for peers in [0], [1, 2], [0, 1, 2]:
+            fleet.run_alone(peers)
+        answers = [fleet.ask("result", job, "--wait", peer=peer) for peer in range(len(SITES))]
+        if any(answer["edges"] != answers[0]["edges"] for answer in answers):
+            time.sleep(3)  # For every peer to store that it is acknowledged.
+            return {"rivals": answers}
+    raise SystemExit("all peers showed one tree")
+
+
+def main(binary: str, archive: str, scene: str = "") -> None:
     with tempfile.TemporaryDirectory() as folder:
         home = Path(folder)
         fleet = Fleet(str(Path(binary).resolve()), home)
         try:
-            (home / "answers.json").write_text(json.dumps(play(fleet)))
+            (home / "answers.json").write_text(json.dumps(play_rivals(fleet) if scene == "rivals" else play(fleet)))
         finally:
             fleet.stop()
         names = sorted(path.name for path in home.iterdir() if path.suffix != ".stp")

@@ -1,6 +1,6 @@
 # A restore from hard links passes for the disk if a release before 0.5 has run on it since
 
-Class 2. Open. Found by the outside test of [an earlier fix](a-restore-whose-backup-was-gone-passed-for-the-disk.md).
+Class 2. Fixed. Found by the outside test of [an earlier fix](a-restore-whose-backup-was-gone-passed-for-the-disk.md).
 
 **Seen.** Six peers of 0.4 cancelled a job. Five were put back from an earlier `cp -al`, and the backups were deleted. They ran 0.4 for a second more, and were upgraded.
 None called its disk a copy, and they showed the job as running until the sixth returned. 0.4 shows that too, if it is asked.
@@ -13,6 +13,10 @@ And it misses a restore of only the records, once 0.4 has written them again. Th
 
 **Built, and undone.** 907094e2 counted every directory from before 0.5 as a copy, which closed this and deleted 170 lines. The outside test of upgrades then broke (`upgrade-in-faults` from 0.3, seed 383427680):
 with one keeper's disk wiped during the upgrade, nine well peers refused until `recover`, which can take answers back too. That fault is common, and this one needs a restore by links and another run of the old release, which shows the old answer itself.
-A kind of evidence between the two, doubted only while a keeper is unheard, would serve both. It was not tried.
 
-**Test.** `a_restore_from_links_makes_a_copy_though_the_old_release_has_run_since` in `peer/src/store/tests.rs`, as an expected failure. The one after it has the disks that the attempt took for copies.
+**Fix.** A kind of evidence between the two. A directory from before 0.5 whose fleet's mark has changed since its birth gets the note `linked`. It counts as a copy while any keeper is unheard, who may know better, and as merely restarted once all are heard or replaced.
+So the five wait for the sixth, and a wipe during an upgrade costs nothing. A restore of only the records, on which 0.4 has run, leaves no sign at all, and is a snapshot.
+
+**Cost.** A fleet that comes straight from 0.4 or before, whose directories were backed up by links or given another owner, refuses after that upgrade while a keeper is dead. It needs that machine, an empty one at its address, or `recover`.
+
+**Test.** `a_restore_from_links_is_suspected_though_the_old_release_has_run_since` in `peer`, and `a_disk_that_may_be_a_copy_counts_as_one_only_while_a_keeper_is_unheard` in `protocol`.

@@ -118,6 +118,12 @@ impl Upload {
         in_pieces(around_pieces(file)?.1).map(|(size, ..)| size)
     }
 
+    /// A file in pieces as it is stored, if that is what the zstd holds.
+    pub fn unwrap_pieces(zstd: &[u8]) -> Result<Option<Self>, Error> {
+        let file = Self::unpack(zstd)?;
+        around_pieces(&file).map(|_| Self::new(&file)).transpose()
+    }
+
     /// Of a body that is a file or holds one, as far as can be told at once.
     pub fn apparent_bytes(body: &[u8]) -> u64 {
         packing::size(body).map_or(0, |size| size.bytes).max(body.len() as u64)

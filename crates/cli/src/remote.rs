@@ -20,6 +20,9 @@ const GLANCE: Duration = Duration::from_secs(1);
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 /// Each holds a connection. Beyond this many, jobs take turns.
 const POLLS_AT_ONCE: usize = 128;
+const SHORTEST_START: usize = 4;
+/// Of an id. A shorter word may be the name of a job that is gone, such as a postcode, and begin another's id by chance.
+const SURE_START: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Remote {
@@ -92,21 +95,32 @@ pub fn revoked_machines() -> Option<PathBuf> {
 impl Session {
     /// A job may be given by its id, the start of its id, or its name. A name passes to the job that resumes it.
     pub async fn find(&self, wanted: &str) -> Result<String> {
+        let is_number = wanted.bytes().all(|byte| byte.is_ascii_digit());
+        self.find_by(wanted, if is_number { SURE_START } else { SHORTEST_START }).await
+    }
+
+    pub async fn find_to_change(&self, wanted: &str) -> Result<String> {
+        self.find_by(wanted, SURE_START).await
+    }
+
+    async fn find_by(&self, wanted: &str, shortest_start: usize) -> Result<String> {
+        let has_its_id = |job: &str| wanted.len() >= shortest_start && job.starts_with(wanted);
         if seen::is_job_id(wanted) && !self.is_only_a_name(wanted).await {
             return Ok(wanted.to_lowercase());
         }
         let list = match self.client.jobs().await {
             Err(error) if error.kind == ErrorKind::Unavailable => {
-                return Err(self.with_ids(error, wanted).await.into());
+                return Err(self.with_ids(error, wanted, has_its_id).await.into());
             }
             list => list?,
         };
         let lost = list.lost.clone();
-        if let Some(job) = lost.iter().find(|job| is_start_of(wanted, job)) {
+        if let Some(job) = lost.iter().find(|job| has_its_id(job)) {
             return Err(loss(job).into());
         }
-        match copies::foremost(&self.client, wanted, &list.jobs, going_by(wanted, &list)).await?.as_slice() {
-            [only] if lost.is_empty() || is_start_of(wanted, only) => Ok(only.clone()),
+        let ids = going_by(wanted, has_its_id, &list);
+        match copies::foremost(&self.client, wanted, &list.jobs, ids).await?.as_slice() {
+            [only] if lost.is_empty() || has_its_id(only) => Ok(only.clone()),
             [only] => self.despite_losses(wanted, only, &lost.join(", ")).await,
             [] if !lost.is_empty() => {
                 let why = format!(
@@ -114,6 +128,11 @@ impl Session {
                     lost.join(", ")
                 );
                 Err(ErrorKind::Unavailable.because(why).into())
+            }
+            [] if list.jobs.iter().any(|entry| entry.job.starts_with(wanted)) => {
+                bail!(
+                    "no known job is called `{wanted}`. If it is an id's start, give {SURE_START} characters"
+                )
             }
             [] => bail!("no known job is called `{wanted}`, or has an id that starts so"),
             several => {
@@ -155,9 +174,16 @@ impl Session {
     }
 
     /// A final answer can be read without a quorum, but only its user can say which job is meant.
-    async fn with_ids(&self, mut error: api::Error, wanted: &str) -> api::Error {
+    async fn with_ids(
+        &self,
+        mut error: api::Error,
+        wanted: &str,
+        has_its_id: impl Fn(&str) -> bool,
+    ) -> api::Error {
         let heard = self.client.clone().patience(Duration::ZERO).jobs_without_quorum().await;
-        if let Some(ids) = heard.ok().map(|list| going_by(wanted, &list)).filter(|ids| !ids.is_empty()) {
+        if let Some(ids) =
+            heard.ok().map(|list| going_by(wanted, has_its_id, &list)).filter(|ids| !ids.is_empty())
+        {
             error.message += &format!(
                 ". Only a quorum knows which job is `{wanted}`, so give an id. One peer has heard of: {}",
                 ids.join(", ")
@@ -237,20 +263,16 @@ impl Session {
 }
 
 /// Their ids, oldest first.
-fn going_by(wanted: &str, list: &JobList) -> Vec<String> {
-    let jobs = || list.jobs.iter().filter(|entry| entry.name == wanted || is_start_of(wanted, &entry.job));
+fn going_by(wanted: &str, has_its_id: impl Fn(&str) -> bool, list: &JobList) -> Vec<String> {
+    let jobs = || list.jobs.iter().filter(|entry| entry.name == wanted || has_its_id(&entry.job));
     let resumed: Vec<&String> = jobs().filter_map(|entry| entry.resumes.as_ref()).collect();
     jobs().map(|entry| &entry.job).filter(|job| !resumed.contains(job)).cloned().collect()
-}
-
-fn is_start_of(wanted: &str, job: &str) -> bool {
-    wanted.len() >= 4 && job.starts_with(wanted)
 }
 
 fn loss(job: &str) -> api::Error {
     ErrorKind::Unavailable.because(format!(
         "job {job} is lost, since no machine within reach has a sound record of it. Bring one back, restore it from an export, or submit it again. \
-         `gridwise recover` gives it up"
+         `gridwise forget {job}` gives it up, and `gridwise recover` all such"
     ))
 }
 

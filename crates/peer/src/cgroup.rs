@@ -8,11 +8,13 @@ use std::path::Path;
 const LIMITS: [&str; 3] = ["memory.max", "memory.high", "memory.limit_in_bytes"];
 
 pub fn memory_limit() -> Option<u64> {
-    let own = Path::new("/proc/self");
-    least_limit(
-        &FromRead::from_file(own.join("cgroup")).ok()?,
-        FromRead::from_file(own.join("mountinfo")).ok()?,
-    )
+    let read = |name| std::fs::read(Path::new("/proc/self").join(name)).ok();
+    least_limit(&parse(&read("cgroup")?)?, parse(&read("mountinfo")?)?)
+}
+
+/// Any mount's name may be in any encoding.
+fn parse<T: FromRead>(table: &[u8]) -> Option<T> {
+    T::from_read(String::from_utf8_lossy(table).as_bytes()).ok()
 }
 
 /// A cgroup is charged to all its ancestors, even if it has no files of its own.
@@ -52,8 +54,8 @@ fn the_least_limit_of_any_ancestor_counts() {
             std::fs::write(path, format!("{text}\n")).unwrap();
         }
         let mounts = format!("1 0 0:1 {root} {} rw - {kind}", tree.path().display());
-        let (groups, mounts) =
-            (FromRead::from_read(groups.as_bytes()), FromRead::from_read(mounts.as_bytes()));
+        let mounts = [b"2 0 0:2 / /Pl\xe4ne rw - cifs share rw\n", mounts.as_bytes()].concat();
+        let (groups, mounts) = (parse(groups.as_bytes()), parse(&mounts));
         assert_eq!(least_limit(&groups.unwrap(), mounts.unwrap()), expected, "{files:?}");
     }
 }

@@ -281,6 +281,10 @@ impl Host {
                     drop(events.blocking_send(Event::ReadBack(looker.read_back(&expected))))
                 });
             }
+            Effect::Bequeath { job, heir } => {
+                self.looker.on_deleted(Key::File(job));
+                return self.use_disk(Key::File(job), Operation::Bequeath(heir));
+            }
             Effect::Delete(key) => {
                 self.looker.on_deleted(key);
                 return self.use_disk(key, Operation::Delete);

@@ -5,7 +5,7 @@ use crate::loader::{JobSettings, Loaded, WeakLoaded};
 use crate::memory::{MIB, Memory, Room};
 use crate::{gap_file, lock};
 use api::{ErrorKind, Upload};
-use protocol::{Digest, Needs};
+use protocol::{Bytes, Digest, Needs};
 use search::{Failure, Instance};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
@@ -141,6 +141,17 @@ impl Library {
         let size = Upload::measure(packed)?;
         let _room = self.room(packing::bytes_to_unpack(size).max(2 * size.bytes))?;
         Upload::zstd(&Upload::unpack(packed)?)
+    }
+
+    /// Under zstd, a file in pieces would be weighed as a text, and not be known for one.
+    pub fn unwrap_pieces(&self, zstd: Bytes) -> Result<Bytes, api::Error> {
+        let _room = self.room(2 * Upload::measure(&zstd)?.bytes)?;
+        Ok(Upload::unwrap_pieces(&zstd)?.map_or(zstd, |pieces| pieces.0[..].into()))
+    }
+
+    pub fn hash_of_text(&self, packed: &[u8]) -> Result<blake3::Hash, api::Error> {
+        let _room = self.room(packing::bytes_to_unpack(Upload::measure(packed)?))?;
+        Ok(blake3::hash(&Upload::unpack(packed)?))
     }
 
     /// Files that nothing uses give way, and then what other requests hold beyond their share.

@@ -200,7 +200,9 @@ pub fn run(mut options: Options) -> Result<Ending> {
     // Tries are walked recursively, so the protocol needs as deep a stack as a search.
     let looker = Arc::new(Looker::new(options.data.clone()));
     std::thread::Builder::new().name("protocol".into()).stack_size(WORKER_STACK_BYTES).spawn(move || {
+        let orphans = store.orphans(&records);
         let mut peer = Peer::boot(config, booted.elapsed(), records);
+        peer.handle(booted.elapsed(), Event::Orphans(orphans));
         peer.handle(booted.elapsed(), Event::Died(deaths));
         let host = Host {
             peer,

@@ -6,7 +6,7 @@
 //!
 //! A peer without a quorum therefore changes nothing.
 
-use crate::answers::{Share, Stocktaking, Waiter};
+use crate::answers::{Listing, Share, Stocktaking, Waiter};
 use crate::base::job_set::Bucket;
 use crate::base::outbox::Outbox;
 use crate::base::priority::PriorityChange;
@@ -24,6 +24,8 @@ pub struct Change {
     stage: Stage,
     /// Whether no disk has the job's file, once that has been asked. Such a job can never end, and is forgotten as it is.
     is_gone: Option<bool>,
+    /// For a job that is to be forgotten, and whose every record is lost.
+    stand_in: Option<Spec>,
 }
 
 pub enum Kind {
@@ -38,6 +40,7 @@ pub enum Kind {
 enum Stage {
     New,
     SeekingFile(Box<Stocktaking>),
+    SeekingRecord(Box<Listing>),
     Canvassing { share: Share, founding: Founding, depends_on: Option<JobId> },
     Authorizing(Option<Mark>),
     Authorized(Option<Mark>),
@@ -46,7 +49,7 @@ enum Stage {
 
 impl Change {
     pub fn new(job: JobId, kind: Kind) -> Self {
-        Self { job, kind, stage: Stage::New, is_gone: None }
+        Self { job, kind, stage: Stage::New, is_gone: None, stand_in: None }
     }
 
     pub fn on_authorized(&mut self, is_valid: bool) {
@@ -61,7 +64,26 @@ impl Change {
                 self.stage = Stage::SeekingFile(Box::default());
                 self.advance(id, deadline, at)
             }
+            Stage::New if matches!(self.kind, Kind::Forget) && !at.jobs.knows(self.job) => {
+                self.stage = Stage::SeekingRecord(Box::default());
+                self.advance(id, deadline, at)
+            }
             Stage::New => self.begin(id, deadline, at),
+            Stage::SeekingRecord(_) if at.jobs.knows(self.job) => {
+                self.stage = Stage::New;
+                self.advance(id, deadline, at)
+            }
+            Stage::SeekingRecord(ref mut listing) => {
+                let keepers = &at.answers.keepers;
+                let listed = listing.advance(&mut at.answers.canvasses, &keepers.arrears, at.jobs, at.out);
+                let is_lost = listed.is_ok_and(|it| it.lost.contains(&self.job));
+                let Some(&founding) = keepers.epochs().foundings().first().filter(|_| is_lost) else {
+                    return Handled::Unheard(self.job);
+                };
+                self.stand_in = Some(Spec::in_place_of(self.job, founding));
+                self.stage = Stage::Canvassing { share: Share::default(), founding, depends_on: None };
+                self.advance(id, deadline, at)
+            }
             Stage::SeekingFile(ref mut stocktaking) => {
                 let early = deadline - at.out.timing.beat;
                 let Some(inventory) =
@@ -120,9 +142,14 @@ impl Change {
     }
 
     fn apply(&mut self, id: RequestId, held: Option<Mark>, at: &mut Context) -> Handled {
+        if let Some(spec) = self.stand_in.take().filter(|_| !at.jobs.knows(self.job)) {
+            at.jobs.learn(spec, at.out);
+            self.is_gone = Some(true);
+        }
         let job = match (&mut self.kind, at.jobs.wake(self.job)) {
             (Kind::Submit { spec, file, outcome }, _) => {
-                return submit(id, spec.clone(), file.clone(), outcome.take(), at);
+                let earlier = outcome.as_ref().and_then(|it| earlier_restore(spec, it.0.mark(), at.jobs));
+                return submit(id, earlier.unwrap_or_else(|| spec.clone()), file.clone(), outcome.take(), at);
             }
             (&mut Kind::Resume { time_limit, gap_ppm }, _) => {
                 return resume(id, self.job, (time_limit, gap_ppm), held.is_some(), at);
@@ -157,6 +184,21 @@ impl Change {
 
 fn unacceptable() -> Handled {
     Handled::Replied(Reply::Refused("the job's file, name or ticket is not acceptable".into()))
+}
+
+/// No list shows a job until it is acknowledged, so a client that repeats a restore cannot know of its first try.
+/// A copy will not do if it has stopped short of the export, nor if its founding may have no keepers left.
+fn earlier_restore(spec: &Spec, exported: Mark, jobs: &Jobs) -> Option<Spec> {
+    let has_come_as_far = |mark: Mark| match mark.end {
+        Some(EndKind::Forgotten) => false,
+        None | Some(EndKind::Infeasible | EndKind::Optimal) => true,
+        Some(_) => exported.end.is_some() && mark.covers(exported.without_ballot()),
+    };
+    let is_same = |other: &Spec| {
+        (&other.options, other.ticket.founding) == (&spec.options, spec.ticket.founding)
+            && jobs.mark(other.id()).is_some_and(has_come_as_far)
+    };
+    jobs.specs_of(spec.file).find(is_same).filter(|_| !jobs.knows(spec.id()))
 }
 
 fn submit(

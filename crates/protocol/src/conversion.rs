@@ -25,9 +25,11 @@ pub fn convert(key: Key, record: &[u8]) -> Option<Bytes> {
         | Key::Pieces(_)
         | Key::Manifest(_)
         | Key::Span(..)
+        | Key::Room(_)
         | Key::Plan(_)
         | Key::NextPlan(_)
         | Key::Copied
+        | Key::Linked
         | Key::Pulse => return None,
     };
     (record.first() != Some(&DISK_FORMAT)).then(|| reseal(record))?

@@ -4,6 +4,7 @@
 //! samples of what is encoded by hand. CONTRIBUTING.md says how to change a format.
 
 use crate::base::activity::Activity;
+use crate::base::ballot::Price;
 use crate::base::disk_format::{self, OLDEST_DISK_FORMAT};
 use crate::base::epochs::Epochs;
 use crate::base::message::{
@@ -103,6 +104,7 @@ fn messages_change_only_with_the_version() {
             Motive,
             Completeness,
             EndKind,
+            Price,
             Flooring,
             Change,
             Lane,

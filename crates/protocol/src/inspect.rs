@@ -5,7 +5,7 @@ use crate::base::record::{seal, unseal};
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
 use crate::base::wire;
 use crate::truth::{Checkpoint, JobRecord};
-use crate::{BlobId, Status};
+use crate::{BlobId, Digest, Status};
 use search::{Cost, Trie};
 
 /// What a job's record says.
@@ -13,6 +13,9 @@ pub struct Stored {
     pub file: BlobId,
     pub cost: Cost,
     pub unrounded: Option<search::Unrounded>,
+    /// The digest of the one that would be shown.
+    pub tree: Option<Digest>,
+    pub is_chosen: bool,
     pub end: Option<Status>,
     pub bound: Cost,
 }
@@ -23,7 +26,9 @@ pub fn job_record(bytes: &[u8]) -> Option<Stored> {
     let mark = record.verdict.mark();
     let end = mark.end.map(|end| end.status());
     let bound = record.verdict.lower_bound();
-    Some(Stored { file: record.spec.file, cost: mark.cost, unrounded: mark.unrounded, end, bound })
+    let tree = record.verdict.shown().map(|tree| Digest::of(&tree.bytes));
+    let (file, is_chosen) = (record.spec.file, mark.is_chosen());
+    Some(Stored { file, cost: mark.cost, unrounded: mark.unrounded, tree, is_chosen, end, bound })
 }
 
 /// The plan that a record of ledgers needs, and a fingerprint of what they hold. `None` if it is damaged.
@@ -65,6 +70,13 @@ pub fn as_of_format_9(record: &[u8]) -> Option<crate::Bytes> {
     Some(seal(&record))
 }
 
+/// A job's record as it is read if release 0.6 stored it: its tree has no ballot.
+pub fn as_of_format_12(record: &[u8]) -> Option<crate::Bytes> {
+    let mut record: JobRecord = unseal(record)?;
+    record.verdict.ballot = None;
+    Some(seal(&record))
+}
+
 /// A thief's word that the job has ended so.
 pub fn forged_end(from: crate::PeerId, job: crate::JobId, status: Status) -> crate::Bytes {
     let body = Body::Verdict(job, Verdict { end: Some(bare_end(status)), ..Verdict::default() });
@@ -91,7 +103,7 @@ pub fn purpose(bytes: &[u8]) -> &'static str {
         }
         Some(Body::WantChunk { .. } | Body::Chunk { .. }) => "files",
         Some(Body::Solution(..) | Body::WantSolution(_)) => "solutions",
-        Some(Body::Gossip(_) | Body::Kept(..) | Body::WantKept(_)) => "ledgers",
+        Some(Body::Gossip(_) | Body::Kept(..) | Body::WantKept(..)) => "ledgers",
         Some(Body::Tasks(..)) => "tasks",
         Some(
             Body::Verdict(..)
@@ -147,8 +159,8 @@ pub fn outline(bytes: &[u8]) -> Option<String> {
     })
 }
 
-fn mark(Mark { cost, end, .. }: Mark) -> String {
-    let cost = if cost == Cost::MAX { "no solution".into() } else { cost.to_string() };
+fn mark(Mark { cost, end, ballot, .. }: Mark) -> String {
+    let cost = ballot.map_or("no solution".into(), |ballot| format!("{cost} {ballot}"));
     end.map_or(format!("({cost})"), |end| format!("({cost}, {end:?})"))
 }
 

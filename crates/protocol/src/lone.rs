@@ -80,7 +80,7 @@ impl Found {
 
     /// Whether both its trees and its bound are as good.
     pub fn covers(&self, other: &Self) -> bool {
-        self.0.mark().covers(other.0.mark())
+        self.0.mark().covers(other.0.mark().without_ballot())
     }
 }
 
@@ -186,13 +186,14 @@ impl Lone {
 
     pub fn found(&mut self) -> Found {
         self.prepare_to_show();
-        Found(self.job().verdict().clone())
+        Found(Verdict { ballot: None, ..self.job().verdict().clone() })
     }
 
     pub fn checkpoint(&mut self) -> impl FnOnce() -> Vec<u8> + use<> {
         self.prepare_to_show();
         let progress = self.latest().map(|latest| (latest.snapshot(), latest.plan_bytes().clone()));
-        let checkpoint: Checkpoint = (Verdict { end: None, ..self.job().verdict().clone() }, progress);
+        let checkpoint: Checkpoint =
+            (Verdict { end: None, ballot: None, ..self.job().verdict().clone() }, progress);
         move || disk_format::encode(&checkpoint)
     }
 

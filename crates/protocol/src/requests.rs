@@ -26,9 +26,14 @@ pub struct Requests {
 /// A request, with how far it has come.
 enum Task {
     Ticket,
-    Read { job: JobId, seen: Option<Cost>, accepts_two_sites: bool },
+    Read {
+        job: JobId,
+        seen: Option<Cost>,
+        accepts_two_sites: bool,
+    },
     File(JobId),
-    List(Listing),
+    /// With a ticket, only its jobs are wanted.
+    List(Listing, Option<Ticket>),
     OwnList,
     ReachQuorum(Ticket, Share),
     Fleet,
@@ -63,7 +68,8 @@ impl From<Request> for Task {
             }
             Request::Resume { job, time_limit, gap_ppm } => change(job, Kind::Resume { time_limit, gap_ppm }),
             Request::Forget { job } => change(job, Kind::Forget),
-            Request::List if !is_planted(Flaw::ListsOwnCopy) => Self::List(Listing::default()),
+            Request::List if !is_planted(Flaw::ListsOwnCopy) => Self::List(Listing::default(), None),
+            Request::JobsOf(ticket) => Self::List(Listing::default(), Some(ticket)),
             Request::List | Request::OwnList => Self::OwnList,
             Request::ReachQuorum(ticket) => Self::ReachQuorum(ticket, Share::default()),
             Request::File { job } => Self::File(job),
@@ -135,7 +141,7 @@ impl Requests {
 impl Task {
     fn advance(&mut self, id: RequestId, deadline: Time, at: &mut Context) -> Handled {
         // Only keepers can vouch that there is no job, so a new fleet chooses them for these as for its first ticket.
-        if matches!(self, Self::List(_) | Self::AreQuorum(..) | Self::Inventory(_))
+        if matches!(self, Self::List(..) | Self::AreQuorum(..) | Self::Inventory(_))
             && !at.answers.has_keepers()
             && let unfounded @ (Handled::NotYet(_) | Handled::NoQuorum(_)) = ticket(at)
         {
@@ -148,9 +154,12 @@ impl Task {
                 at.read(job, if accepts_two_sites { waiter.without_quorum() } else { waiter })
             }
             &mut Self::File(job) => at.wait_for(job, |job, _, out| job.file.request(id, deadline, out)),
-            Self::List(listing) => {
+            Self::List(listing, ticket) => {
                 match listing.advance(&mut at.answers.canvasses, &at.answers.keepers.arrears, at.jobs, at.out)
                 {
+                    Ok(_) if ticket.is_some() => Handled::Replied(Reply::Specs(
+                        ticket.iter().flat_map(|ticket| at.jobs.specs_with(ticket)).collect(),
+                    )),
                     Ok(Listed { jobs, lost }) => {
                         let jobs = oldest_first(jobs.iter().copied(), at.jobs, at.out);
                         Handled::Replied(match lost.is_empty() {

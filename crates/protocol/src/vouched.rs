@@ -48,7 +48,9 @@ pub fn keep_only(
         changes.extend(whole(job));
     }
     for (job, mut record) in known {
-        let (held, mine) = (marks[&job], record.verdict.mark());
+        let mine = record.verdict.mark();
+        // Word of a choice may have yet to reach the keepers' disks.
+        let held = if marks[&job].has_tree_of(mine) { marks[&job].with_ballot_of(mine) } else { marks[&job] };
         let is_covered = bears_out(held, mine) || !is_new(Key::Job(job));
         if mine.is_forgotten() && !is_covered {
             goes_back = true;
@@ -61,10 +63,11 @@ pub fn keep_only(
         if !is_covered {
             let is_unread = record.unread.is_some();
             goes_back |= mine.end.is_some() || is_unread || held.is_final();
-            // A tree that this peer has verified needs nobody's word.
+            goes_back |= mine.ballot != mine.bare().ballot && held.price() >= mine.price();
+            // A tree that this peer has verified needs nobody's word, though its ballot does.
             let trees = if is_unread { Verdict::default() } else { record.verdict };
             let bound = trees.bound.min(held.bound);
-            (record.verdict, record.settled) = (Verdict { end: None, bound, ..trees }, false);
+            (record.verdict, record.settled) = (Verdict { end: None, bound, ballot: None, ..trees }, false);
         }
         let had_bequest = record.bequest.take_if(|_| is_new(Key::Job(job))).is_some();
         if record.priority.take_if(|_| is_new(Key::Job(job))).is_some() || had_bequest || !is_covered {

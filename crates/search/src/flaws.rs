@@ -67,6 +67,10 @@ pub enum Flaw {
     JoinsUnchecked,
     /// Rule 8: a peer vouches for what it has only in memory.
     AcknowledgesUnsynced,
+    /// Rule 8: a keeper that has any tree of a cost counts as a copy of every other.
+    NamesTreesByCost,
+    /// Rule 9: a tree is chosen while a rival is only one round behind.
+    ChoosesOnAShortLead,
     /// Rule 9: a poll shows what it has read without writing it back.
     NoWriteBack,
     /// Rule 9: a poll writes what its own peer holds without reading the keepers.

@@ -33,6 +33,8 @@ caught! {
     rule_5_drafts_that_count_as_finished: DraftsFinish breaks NoSubtreeLost | NoEarlyEnd | Optimum;
     rule_6_rounded_bounds: RoundedBounds breaks NoSubtreeLost | Optimum;
     rule_8_acknowledging_before_the_sync: AcknowledgesUnsynced breaks Durable;
+    rule_8_naming_trees_by_their_costs: NamesTreesByCost breaks Durable;
+    rule_9_showing_rival_trees: NamesTreesByCost breaks NeverWorse;
     rule_9_reading_without_writing_back: NoWriteBack breaks NeverWorse | Durable;
     rule_9_writing_without_reading: NoRead breaks NeverWorse;
     rule_9_showing_a_bound_that_no_keeper_holds: BoundsAreLocal breaks NeverWorse;

@@ -6,7 +6,7 @@ use api::Edges;
 /// Stop a job. Its best tree and its progress stay, for `resume`, and a job that has ended stays as it is
 #[derive(clap::Args)]
 pub struct Args {
-    /// A job's id, the start of it, or its name
+    /// A job's id, eight or more of its first characters, or its name
     job: String,
 
     #[command(flatten)]
@@ -15,7 +15,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let answer = args.remote.session(async |session| {
-        let job = session.find(&args.job).await?;
+        let job = session.find_to_change(&args.job).await?;
         let edges = if args.remote.json { Edges::Always } else { Edges::Never };
         Ok(session.client.cancel(&job, &reading(&job, edges)).await.inspect(seen::remember)?)
     })?;

@@ -6,7 +6,7 @@ use api::{Edges, PriorityParameters};
 /// Change a job's share of the fleet. A job that has ended stays as it is
 #[derive(clap::Args)]
 pub struct Args {
-    /// A job's id, the start of it, or its name
+    /// A job's id, eight or more of its first characters, or its name
     job: String,
 
     /// From -8 to 8. Each step up doubles the job's share
@@ -19,7 +19,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<Exit> {
     let answer = args.remote.session(async |session| {
-        let job = session.find(&args.job).await?;
+        let job = session.find_to_change(&args.job).await?;
         let edges = Some(if args.remote.json { Edges::Always } else { Edges::Never });
         let parameters = PriorityParameters { priority: args.priority, edges };
         Ok(session.client.set_priority(&job, &parameters).await.inspect(seen::remember)?)

@@ -13,7 +13,7 @@ use std::time::Duration;
 /// Resuming the same job again prints that same new job. A job that runs or is proved is printed as it is.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A job's id, the start of it, or its name
+    /// A job's id, eight or more of its first characters, or its name
     job: String,
 
     #[command(flatten)]
@@ -39,7 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         edges: Some(if args.remote.json { Edges::Always } else { Edges::Never }),
     };
     let answer = args.remote.session(async |session| {
-        let job = session.find(&args.job).await?;
+        let job = session.find_to_change(&args.job).await?;
         let answer = session.client.resume(&job, &parameters).await.inspect(seen::remember)?;
         if answer.status.has_ended() && !answer.status.is_proved() {
             eprintln!("job {job} is carried on by {}, which has stopped too. Resume that one", answer.job);

@@ -453,7 +453,5 @@ fn a_restore_that_overlaps_another_makes_no_second_job() {
         (first.join().unwrap(), second)
     });
     assert_same(&fleet.ask("result job").exits(0).answer(), &first);
-    known::fails("a-repeated-restore-makes-a-second-job", "two jobs", || {
-        assert!(id(&first) == id(&second), "two jobs")
-    });
+    assert_eq!(id(&first), id(&second));
 }

@@ -96,3 +96,15 @@ fn operators_get_health_metrics_and_a_description_of_every_route() {
         }
     }
 }
+
+#[test]
+fn no_log_quotes_a_refused_file() {
+    let fleet = Fleet::of("a");
+    let file = PATH_OF_THREE.replace("Nodes 3", "Nodes debtor");
+    let (code, why) = insist(&fleet, 0, "POST /v1/jobs", file.as_bytes());
+    assert!(code == 400 && why.contains("debtor"), "{why}");
+    for log in ["log-0", "audit-0"] {
+        eventually("it is logged", || fleet.desk.read(log).contains("bad input"));
+        assert!(!fleet.desk.read(log).contains("debtor"));
+    }
+}

@@ -102,3 +102,16 @@ fn a_peer_joins_by_name_past_one_that_does_not_resolve() {
     fleet.desk.write("easy.gr", PATH_OF_THREE);
     assert_eq!(fleet.ask("submit easy.gr --wait").exits(0).answer()["status"], "optimal");
 }
+
+#[test]
+fn a_short_word_is_a_name_to_a_command_that_changes_a_job() {
+    let fleet = Fleet::of("a");
+    let job = fleet.submit(crate::solve::PATH_OF_THREE);
+    fleet.ask(&format!("result {job} --wait")).exits(0);
+    for command in ["forget", "cancel", "resume"] {
+        fleet.ask(&format!("{command} {}", &job[..7])).complains(2, "give 8 characters");
+    }
+    let is_number = job[..4].bytes().all(|byte| byte.is_ascii_digit());
+    fleet.ask(&format!("result {}", &job[..4])).exits(if is_number { 2 } else { 0 });
+    assert_eq!(fleet.ask(&format!("forget {}", &job[..8])).exits(0).answer()["status"], "forgotten");
+}

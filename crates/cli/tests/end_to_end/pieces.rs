@@ -104,6 +104,19 @@ fn a_fleet_takes_pieces_and_draws_their_plan() {
 }
 
 #[test]
+fn pieces_that_are_restored_are_stored_as_they_were() {
+    let fleet = Fleet::of("a");
+    import(&fleet.desk, "pieces");
+    let id = |answer: Value| answer["job"].as_str().unwrap().to_owned();
+    let stored = |job: &str| std::fs::read(fleet.desk.path(format!("data-0/{job}.file"))).unwrap();
+    let job = id(fleet.ask("submit pieces.stp --wait").exits(0).answer());
+    let original = stored(&job);
+    fleet.ask("export --all -o saved").exits(0);
+    fleet.ask(&format!("forget {job}")).exits(0);
+    assert!(stored(&id(fleet.ask(&format!("restore saved/{job}.tar")).exits(0).answer())) == original);
+}
+
+#[test]
 fn a_map_that_has_been_read_has_a_plan_at_any_time_limit() {
     let desk = Desk::new();
     import(&desk, "pieces");

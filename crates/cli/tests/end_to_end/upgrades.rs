@@ -5,7 +5,7 @@ use crate::solve::PATH_OF_THREE;
 use peer::access::Revocations;
 use peer::network::Network;
 use peer::{FleetFile, WIRE_VERSION};
-use protocol::inspect::{ledgers_cover, ledgers_record};
+use protocol::inspect::{job_record, ledgers_cover, ledgers_record};
 use protocol::{DISK_FORMAT, Event, Lane};
 use serde_json::Value;
 use std::collections::BTreeSet;
@@ -21,11 +21,12 @@ const PEERS: std::ops::Range<usize> = 0..3;
 const OPTIMUM: u64 = 18157;
 
 /// What `scripts/record-disks.py` had each release write.
-const STORED: [&[u8]; 4] = [
+const STORED: [&[u8]; 5] = [
     include_bytes!("../stored/0.2.tar.zst"),
     include_bytes!("../stored/0.3.tar.zst"),
     include_bytes!("../stored/0.4.tar.zst"),
     include_bytes!("../stored/0.5.tar.zst"),
+    include_bytes!("../stored/0.6.tar.zst"),
 ];
 
 /// A stopped fleet with that release's keys and disks, and what it last said.
@@ -107,24 +108,58 @@ fn the_disks_of_0_5_open_whole() {
 }
 
 #[test]
-fn a_retry_across_the_upgrade_is_refused_and_makes_no_twin() {
-    for archive in STORED {
+fn the_disks_of_0_6_open_whole() {
+    opens_whole(STORED[4], true);
+}
+
+#[test]
+fn disks_of_0_6_that_hold_rival_trees_settle_on_one() {
+    let (mut fleet, old) = unpack(include_bytes!("../stored/0.6-rivals.tar.zst"));
+    let rivals = old["rivals"].as_array().unwrap();
+    let stored = |fleet: &Fleet| {
+        let tree = |peer| job_record(&record(fleet, peer, &rivals[0], "job")).unwrap().tree;
+        BTreeSet::from_iter(PEERS.map(tree))
+    };
+    assert_eq!(stored(&fleet).len(), 2);
+    fleet.start_all();
+    let shown =
+        |peer| fleet.ask_at(&fleet.api(peer), &format!("result {}", id(&rivals[0]))).exits(0).answer();
+    let first = shown(0);
+    assert!(rivals.iter().any(|rival| rival["edges"] == first["edges"]));
+    assert!(PEERS.map(shown).all(|answer| answer["edges"] == first["edges"]));
+    eventually("every disk has that tree", || stored(&fleet).len() == 1);
+}
+
+#[test]
+fn a_retry_across_the_upgrade_finds_its_job() {
+    let (mut fleet, old) = unpack(STORED[4]);
+    fleet.start_all();
+    let [ticket, query, file] = ["ticket", "query", "file"].map(|name| old[name].as_str().unwrap());
+    let submit = |peer, file: &str| {
+        let target = format!("POST /v1/jobs?{query}&ticket={ticket}");
+        let (code, answer) = crate::http::insist(&fleet, peer, &target, file.as_bytes());
+        assert_eq!(code, 200, "{answer}");
+        id(&serde_json::from_str(&answer).unwrap()).to_owned()
+    };
+    assert!(PEERS.clone().all(|peer| submit(peer, file) == id(&old["proved"])));
+    let another = submit(0, PATH_OF_THREE);
+    assert!(another != id(&old["proved"]) && submit(1, PATH_OF_THREE) == another);
+    fleet.ask_at(&fleet.api(2), &format!("forget {}", id(&old["proved"]))).exits(0);
+    assert_eq!(submit(2, file), id(&old["proved"]));
+}
+
+/// Today's release would make other settings of it, and so another id.
+#[test]
+fn so_does_one_whose_release_read_the_file_otherwise() {
+    for (archive, is_of_0_2) in STORED[..4].iter().zip([true, false, false, false]) {
         let (mut fleet, old) = unpack(archive);
         fleet.start_all();
         let [ticket, query, file] = ["ticket", "query", "file"].map(|name| old[name].as_str().unwrap());
-        let jobs = || {
-            let listed: Value =
-                serde_json::from_str(&crate::http::insist(&fleet, 0, "GET /v1/jobs", b"").1).unwrap();
-            BTreeSet::from_iter(listed["jobs"].as_array().unwrap().iter().map(|job| id(job).to_owned()))
-        };
-        let before = jobs();
-        assert!(before.contains(id(&old["proved"])));
-        for route in [format!("jobs?{query}&"), "restore?".into()] {
-            let (code, why) =
-                crate::http::insist(&fleet, 0, &format!("POST /v1/{route}ticket={ticket}"), file.as_bytes());
-            assert!(code == 400 && why.contains("before the fleet's upgrade"), "{code} {why}");
-        }
-        assert_eq!(jobs(), before);
+        let target = format!("POST /v1/jobs?{query}&ticket={ticket}");
+        let (code, answer) = crate::http::insist(&fleet, 0, &target, file.as_bytes());
+        // It rounded the gap otherwise, so the retry looks like another submission. That makes no twin.
+        let expected = if is_of_0_2 { (400, "other parameters") } else { (200, id(&old["proved"])) };
+        assert!(code == expected.0 && answer.contains(expected.1), "{code} {answer}");
     }
 }
 

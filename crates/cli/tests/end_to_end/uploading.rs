@@ -98,8 +98,10 @@ fn the_rest_of_an_upload_is_refused_without_its_beginning_or_after_another() {
     let hanging = post(0, b"0123");
     eventually("the beginning", || has(r#"{"bytes":4}"#));
     let (status, text) = reply(post(4, b"0123456789"));
-    assert!(status == 400 && text.contains("do not add up") && has(r#"{"bytes":0}"#), "{text}");
+    assert!(status == 400 && text.contains("not add up") && has(r#"{"bytes":0}"#), "{text}");
     drop(hanging);
+    let (status, text) = reply(post(0, b"0123456789"));
+    assert!(status == 400 && text.contains("not add up"), "{text}");
 }
 
 #[test]

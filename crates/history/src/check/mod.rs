@@ -9,6 +9,7 @@ mod lower_bounds;
 mod never_early;
 mod never_worse;
 mod one_job;
+mod one_tree;
 mod optimal;
 mod require;
 mod stays_ended;
@@ -25,13 +26,14 @@ use findings::Findings;
 
 type Check = fn(&Evidence, &mut Findings);
 
-const CHECKS: [(&str, Check); 13] = [
+const CHECKS: [(&str, Check); 14] = [
     ("well_formed", well_formed::check),
     ("optimal", optimal::check),
     ("lower_bounds", lower_bounds::check),
     ("jobs_end", jobs_end::check),
     ("never_early", never_early::check),
     ("never_worse", never_worse::check),
+    ("one_tree", one_tree::check),
     ("gap_never_grows", gap_never_grows::check),
     ("two_sites", two_sites::check),
     ("survives", survives::check),

@@ -14,6 +14,16 @@ fn a_later_client_is_never_told_less() {
 }
 
 #[test]
+fn of_equal_trees_all_clients_are_told_one() {
+    let told = Script::star().read(3, says("running", Some(10)));
+    let then = |edges| told.clone().read(6, with(says("running", Some(10)), "edges", edges));
+    then(serde_json::json!([[3, 2, 5], [1, 2, 5]])).ends(optimal()).holds();
+    let rival = then(serde_json::json!([[1, 2, 5], [1, 3, 5]]));
+    rival.clone().ends(optimal()).breaks(&["one_tree"]);
+    rival.amend(|call| call.invoked -= 0.05).ends(optimal()).breaks(&["one_tree"]);
+}
+
+#[test]
 fn overlapping_reads_may_come_in_either_order() {
     let script = Script::star().read(3, says("running", Some(9))).read(6, says("running", Some(10)));
     script.amend(|call| call.invoked -= 0.05).ends(optimal()).holds();

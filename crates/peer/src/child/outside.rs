@@ -52,7 +52,9 @@ pub async fn run(memory: &Arc<Memory>, user: Option<Serial>, inputs: Vec<Bytes>)
         (Ok(Err(error)), Ok(_), _) => Err(Stopped::Failed(error)),
         (.., Some(outgrown)) => Err(Stopped::Outgrown(outgrown)),
         _ => {
-            tracing::warn!(?status, words = words.trim(), "a request's process died");
+            // The rest of a panic's message may quote the user's files.
+            let words = words.lines().find(|line| line.starts_with("thread '"));
+            tracing::warn!(?status, words, "a request's process died");
             Err(failed("the process that worked on this request died. The peer's log says more".into()))
         }
     }

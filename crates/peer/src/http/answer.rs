@@ -93,11 +93,23 @@ pub async fn describe_in_turn(
         }
         return Ok((answer, None));
     }
+    let is_dear = !shows_edges && view.options.needs.is_large();
+    let known = || is_dear.then(|| state.priced.complete(view, &answer)).flatten();
+    if let Some(answer) = known() {
+        return Ok((answer, None));
+    }
     let turn = state.queues.for_the_file(&view.options).await;
+    // Whoever had the turn may have priced it.
+    if let Some(answer) = known() {
+        return Ok((answer, None));
+    }
     match edges::add(state, view, answer.clone(), shows_edges).await {
         // Its notes say that they may be cut short.
         Err(refusal) if !has_tree && refusal.0.kind == ErrorKind::Unavailable => Ok((answer, None)),
-        whole => Ok((whole?, Some(turn))),
+        whole => {
+            whole.iter().filter(|_| is_dear).for_each(|whole| state.priced.keep(view, whole));
+            Ok((whole?, Some(turn)))
+        }
     }
 }
 

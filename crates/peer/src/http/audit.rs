@@ -131,7 +131,7 @@ pub async fn record(
     }
     request.extensions_mut().insert(entry.clone());
     let response = next.run(request).await;
-    let reason = response.extensions().get::<api::Error>().map(|error| brief(&error.message));
+    let reason = response.extensions().get::<api::Error>().map(reason);
     let _ = entry.reply.set((response.status().as_u16(), reason));
     response
 }
@@ -149,6 +149,20 @@ pub fn record_malformed(audit: &Arc<Audit>, from: SocketAddr, error: &hyper::Err
 
 async fn within(time: Duration, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
     tokio::time::timeout(time, work).await?
+}
+
+/// A message about what was sent, or about a job's file, may quote it. That is for the client alone.
+fn reason(error: &api::Error) -> String {
+    match error.kind {
+        ErrorKind::Unauthorized | ErrorKind::Forbidden | ErrorKind::TooSlow | ErrorKind::Unavailable => {
+            brief(&error.message)
+        }
+        ErrorKind::BadInput => "bad input".into(),
+        ErrorKind::NotFound => "not found".into(),
+        ErrorKind::Refused => "refused".into(),
+        ErrorKind::TooLarge => "too large".into(),
+        ErrorKind::UnsupportedEncoding => "unsupported encoding".into(),
+    }
 }
 
 fn brief(text: &str) -> String {

@@ -20,7 +20,7 @@ use crate::memory::Room;
 use api::{Answer, Assurance, Edges, ErrorKind, Export, Origin, RestoreParameters, Upload, job_name};
 use axum::body::Body;
 use axum::{Extension, Json};
-use protocol::{Bytes, JobOptions, Outcome as Ending, Request, Status};
+use protocol::{Bytes, JobOptions, Outcome as Ending, Request, Spec, Status};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
@@ -186,7 +186,7 @@ pub async fn restore(
         priority: super::submit::priority(priority)?,
         ..JobOptions::default()
     };
-    let (draft, loaded) = Draft::check(&state, options, settings.clone(), Bytes::from(file)).await?;
+    let (mut draft, loaded) = Draft::check(&state, options, settings.clone(), Bytes::from(file)).await?;
     let verify = move || {
         room.insist_on(to_check)?;
         if !agrees(&answer, &job, &name, &settings, &loaded) {
@@ -197,8 +197,10 @@ pub async fn restore(
     let outcome = Box::new(state.offload(verify).await?);
 
     drop(turn);
-    let ticket = ticket::or_fresh(&state, ticket).await?.ticket;
-    let (options, file) = draft.finish(&ticket, &entry).await?;
+    draft.has_old_ticket = ticket.as_ref().is_some_and(|&(_, is_old)| is_old);
+    let ticket = ticket::or_fresh(&state, ticket.unzip().0).await?.ticket;
+    let (Spec { ticket, options, .. }, file) = draft.finish(&state, ticket, &entry).await?;
     let view = view(&state, Request::Restore { ticket, options, file, outcome }).await?;
+    entry.set_job(view.job);
     describe(&state, &view, Edges::Always).await
 }

@@ -227,7 +227,10 @@ pub async fn forget(
     Extension(entry): Extension<Arc<Entry>>,
     JobPath(job): JobPath,
 ) -> Outcome<Json<Answer>> {
-    require_owner(&state, &user, job).await?;
+    // Nobody knows whose a lost job was.
+    if !user.may_steer(None) {
+        require_owner(&state, &user, job).await?;
+    }
     entry.begin().await?;
     let view = view(&state, Request::Forget { job }).await?;
     describe(&state, &view, Edges::Never).await

@@ -27,6 +27,7 @@ mod page;
 mod partials;
 mod peers;
 mod places;
+mod priced;
 mod queues;
 mod receiving;
 mod refusal;

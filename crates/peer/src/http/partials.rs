@@ -66,7 +66,7 @@ impl Partials {
             bytes.truncate(offset);
             all.insert(key, Partial { bytes, turn: turn.clone(), room: None });
         }
-        Ok(Sink { all, key, turn, must_match: offset > 0, most_kept, room })
+        Ok(Sink { all, key, turn, must_match: named.is_some(), most_kept, room })
     }
 
     pub fn received(&self, hash: blake3::Hash) -> usize {
@@ -95,7 +95,7 @@ impl Sink {
         })
     }
 
-    /// The whole body, with the hash that it must have if it came in several requests. Nothing is kept.
+    /// The whole body, with the hash that it must have, if it was named. Nothing is kept.
     pub fn take(&self) -> Outcome<(Vec<u8>, Option<blake3::Hash>)> {
         Ok((self.with(|partial| std::mem::take(&mut partial.bytes))?, self.must_match.then_some(self.key.1)))
     }

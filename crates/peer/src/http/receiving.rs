@@ -68,8 +68,7 @@ pub async fn receive_rest(
 
 async fn whole(state: &State, (bytes, hash): (Vec<u8>, Option<blake3::Hash>)) -> Outcome<Vec<u8>> {
     let Some(hash) = hash else { return Ok(bytes) };
-    let fault =
-        ErrorKind::BadInput.because("the upload's parts do not add up to its hash: send it again, whole");
+    let fault = ErrorKind::BadInput.because("the upload does not add up to its hash: send it again, whole");
     state.offload(move || if blake3::hash(&bytes) == hash { Ok(bytes) } else { Err(fault) }).await
 }
 

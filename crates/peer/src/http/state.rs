@@ -33,6 +33,7 @@ pub struct State {
     /// The last count, at a gateway that hears a quorum.
     pub(super) copies: std::sync::Mutex<Option<api::Copies>>,
     pub(super) uploads: uploads::Uploads,
+    pub(super) priced: super::priced::Priced,
     pub(super) unanswered: unanswered::Unanswered,
     pub(super) audit: Arc<audit::Audit>,
     pub(super) stopwatch: Stopwatch,
@@ -99,6 +100,7 @@ impl State {
             machines: Arc::new(machines),
             copies: Default::default(),
             uploads: uploads::Uploads::default(),
+            priced: Default::default(),
             unanswered: unanswered::Unanswered::default(),
             audit: audit::Audit::new(audit),
             stopwatch,

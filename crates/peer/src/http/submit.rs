@@ -72,7 +72,8 @@ pub async fn submit(
     let parsed = Some(loaded).filter(|_| draft.options.needs.is_large());
     draft.upload = Some((began, uploaded));
     drop(turn);
-    if let Some(ticket) = ticket {
+    if let Some((ticket, is_old)) = ticket {
+        draft.has_old_ticket = is_old;
         return draft.submit(&state, ticket, parsed, edges, &entry).await;
     }
     let fresh = ticket::or_fresh(&state, None).await?;
@@ -154,6 +155,8 @@ pub struct Draft {
     blob: BlobId,
     /// When it began, and how long it took.
     upload: Option<(Instant, Duration)>,
+    /// An earlier release issued it.
+    pub has_old_ticket: bool,
 }
 
 impl Draft {
@@ -176,6 +179,9 @@ impl Draft {
                     format!("a fleet takes a file that packs to {} GiB at most", MAX_PACKED_BYTES >> 30);
                 return Err(ErrorKind::TooLarge.because(fault));
             }
+            // One that is too large even under zstd is not unpacked.
+            let may_fit = || bytes_to_read(&file).is_ok_and(|bytes| mebibytes(bytes) <= largest);
+            let file = if Upload::is_zstd(&file) && may_fit() { library.unwrap_pieces(file)? } else { file };
             let bytes = bytes_to_read(&file)?;
             let to_read = mebibytes(bytes);
             if to_read > largest {
@@ -206,7 +212,8 @@ impl Draft {
             if options.name.is_empty() {
                 options.name = job_name(loaded.name().unwrap_or("unnamed"));
             }
-            Ok((Self { options, settings, blob: BlobId::of(&file), file, upload: None }, loaded))
+            let blob = BlobId::of(&file);
+            Ok((Self { options, settings, blob, file, upload: None, has_old_ticket: false }, loaded))
         };
         let outcome = state.offload(check).await;
         if matches!(&outcome, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable) {
@@ -246,17 +253,19 @@ impl Draft {
             });
         }
         let _lap = state.stopwatch.begin(Step::Accept, job);
-        let spec = self.spec(dated.ticket);
-        let (_, file) = self.finish(&spec.ticket, entry).await?;
+        let (spec, file) = self.finish(state, dated.ticket, entry).await?;
         acknowledge(state, spec, file, parsed, edges).await
     }
 
     /// From here on the job may come to exist, so the audit log is told.
-    pub async fn finish(self, ticket: &Ticket, entry: &Entry) -> Outcome<(JobOptions, Bytes)> {
-        let spec = self.spec(ticket.clone());
-        entry.set_job(spec.id());
+    pub async fn finish(self, state: &Shared, ticket: Ticket, entry: &Entry) -> Outcome<(Spec, Bytes)> {
+        let mut job = (self.spec(ticket), self.file);
+        if self.has_old_ticket {
+            job = ticket::earlier_job(state, &job.0, &job.1).await?.unwrap_or(job);
+        }
+        entry.set_job(job.0.id());
         entry.begin().await?;
-        Ok((spec.options, self.file))
+        Ok(job)
     }
 }
 

@@ -2,9 +2,12 @@
 
 use super::dated::Dated;
 use super::refusal::{Outcome, bad_input};
+use super::settings::settings;
 use super::state::{Shared, State};
+use crate::loader::JobSettings;
+use api::Assurance;
 use axum::Json;
-use protocol::{Reply, Request};
+use protocol::{Bytes, JobOptions, Needs, Reply, Request, Spec};
 use std::time::SystemTime;
 
 /// Start a submission that can be retried
@@ -31,20 +34,56 @@ async fn fresh(state: &State) -> Outcome<Dated> {
     }
 }
 
-pub fn redeem(state: &State, text: &str) -> Outcome<Dated> {
+/// With whether another release issued it.
+pub fn redeem(state: &State, text: &str) -> Outcome<(Dated, bool)> {
     let open = || {
         let bytes = hex::decode(text).ok()?;
         let (body, mac) = bytes.split_last_chunk::<32>()?;
         let is_ours = blake3::keyed_hash(&state.ticket_key, body) == *mac;
         let (dated, release) = is_ours.then(|| postcard::take_from_bytes(body).ok())??;
-        Some((dated, release == [protocol::WIRE_VERSION]))
+        Some((dated, release != [protocol::WIRE_VERSION]))
     };
-    match open() {
-        Some((dated, true)) => Ok(dated),
-        // A job's id covers what its release made of the file, so this one could make a twin.
-        Some(_) => Err(bad_input(
-            "the ticket is from before the fleet's upgrade: look for its job in the list of jobs, and submit with a new ticket if there is none",
-        )),
-        None => Err(bad_input("the ticket is not one that this fleet issued")),
+    open().ok_or_else(|| bad_input("the ticket is not one that this fleet issued"))
+}
+
+/// The job that an earlier try has made of this submission, with its file as that is stored.
+///
+/// A job's id covers what its release made of the file. So after an upgrade it is found by what the client sent.
+pub async fn earlier_job(state: &Shared, retry: &Spec, file: &Bytes) -> Outcome<Option<(Spec, Bytes)>> {
+    let specs = match state.ask(Request::JobsOf(retry.ticket.clone())).await? {
+        Reply::Specs(specs) if specs.contains(retry) => return Ok(None),
+        Reply::Specs(specs) => specs,
+        other => return Err(other.into()),
+    };
+    let asked = |options: &JobOptions| {
+        let JobSettings { owner, without, assurance, round, origin, forebears, .. } =
+            settings(options).ok()?;
+        let bare = JobOptions { settings: String::new(), needs: Needs::default(), ..options.clone() };
+        Some((bare, owner, without, assurance == Assurance::Certify, round.is_some(), origin, forebears))
+    };
+    let has_same_file = specs.iter().any(|spec| spec.file == retry.file);
+    let mut alike =
+        Vec::from_iter(specs.into_iter().filter(|it| asked(&it.options) == asked(&retry.options)));
+    alike.sort_by_key(|spec| spec.file != retry.file);
+    for spec in alike {
+        if spec.file == retry.file {
+            return Ok(Some((spec, file.clone())));
+        }
+        // It may have been packed differently.
+        let stored = match state.ask(Request::File { job: spec.id() }).await? {
+            Reply::File(_, stored) => stored,
+            Reply::Refused(_) => continue,
+            other => return Err(other.into()),
+        };
+        let (library, one, other) = (state.library.clone(), stored.clone(), file.clone());
+        if state.offload(move || Ok(library.hash_of_text(&one)? == library.hash_of_text(&other)?)).await? {
+            return Ok(Some((spec, stored)));
+        }
     }
+    if has_same_file {
+        return Err(bad_input(
+            "before the fleet's upgrade, this ticket made a job of this file with other parameters: look for it in the list of jobs",
+        ));
+    }
+    Ok(None)
 }

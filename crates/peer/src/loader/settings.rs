@@ -51,7 +51,11 @@ pub struct JobSettings {
 }
 
 impl JobSettings {
+    /// A job that was lost before it was forgotten has none.
     pub fn decode(text: &str) -> Result<Self, Failure> {
+        if text.is_empty() {
+            return Ok(Self::default());
+        }
         serde_json::from_str(text).map_err(|error| Failure(format!("unreadable settings: {error}")))
     }
 

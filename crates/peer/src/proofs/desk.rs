@@ -1,6 +1,7 @@
 //! The certificates that clients have asked this peer for. It makes one at a time for each user, and keeps each for a while.
 
 use super::collect::{Collector, Order, Tally};
+use super::reserve::SparingFile;
 use super::shelf::Shelf;
 use crate::lock;
 use crate::network::Network;
@@ -181,9 +182,10 @@ impl Commission {
 }
 
 impl Certificate {
-    fn new(preamble: &[u8], mut file: File, archive: &Archive) -> io::Result<Self> {
-        let fragments = archive.start()..file.seek(io::SeekFrom::End(0))?;
-        file.write_all(preamble)?;
+    fn new(preamble: &[u8], mut draft: SparingFile, archive: &Archive) -> io::Result<Self> {
+        let fragments = archive.start()..draft.file.seek(io::SeekFrom::End(0))?;
+        draft.write_all(preamble)?;
+        let file = draft.file;
         Ok(Self { length: preamble.len() as u64 + fragments.end - fragments.start, file, fragments })
     }
 
@@ -206,6 +208,12 @@ mod tests {
     use search::{Fragment, Trie};
 
     #[test]
+    fn a_preamble_leaves_the_reserve_free() {
+        let draft = SparingFile { file: tempfile::tempfile().unwrap(), free_bytes: |_| Ok(1 << 20) };
+        assert!(Certificate::new(b"plan", draft, &Archive::new(io::sink(), u64::MAX)).is_err());
+    }
+
+    #[test]
     fn a_certificate_has_no_fragment_of_a_plan_that_was_replaced() {
         let fragments = tempfile::tempfile().unwrap();
         let archive = Archive::new(fragments.try_clone().unwrap(), u64::MAX);
@@ -213,7 +221,12 @@ mod tests {
             archive.begin_again();
             assert!(archive.keep(0, &Fragment { finished: Trie::finished(1), bytes: bytes.into() }));
         }
-        let certificate = Certificate::new(b"plan ", fragments, &archive).unwrap();
+        let certificate = Certificate::new(
+            b"plan ",
+            SparingFile { file: fragments, free_bytes: |_| Ok(u64::MAX) },
+            &archive,
+        )
+        .unwrap();
         let bytes = (0..certificate.length).flat_map(|offset| certificate.read(offset, 1).unwrap());
         assert_eq!(Vec::from_iter(bytes), b"plan new");
     }

@@ -121,11 +121,11 @@ impl Shelf {
     }
 
     /// A nameless file for a certificate's fragments, and the archive that fills it.
-    pub(super) fn draft(&self) -> io::Result<(File, Archive)> {
+    pub(super) fn draft(&self) -> io::Result<(SparingFile, Archive)> {
         fs::create_dir_all(&self.directory)?;
         let file = tempfile::tempfile_in(&self.directory)?;
         let output = SparingFile { file: file.try_clone()?, free_bytes: self.free_bytes };
-        Ok((file, Archive::new(output, self.limit)))
+        Ok((SparingFile { file, free_bytes: self.free_bytes }, Archive::new(output, self.limit)))
     }
 
     fn write(&self, stock: &mut Stock, file: File, bytes: &[u8]) -> io::Result<()> {
@@ -187,7 +187,7 @@ mod tests {
             shelf.keep(ProofPiece { job, plan: job, plan_bytes: vec![0; 100].into(), fragment: None });
             archive.keep(index.into(), &fragment);
             assert_eq!(shelf.list(job)[0].1, shelved);
-            assert_eq!(certificate.metadata().unwrap().len(), collected);
+            assert_eq!(certificate.file.metadata().unwrap().len(), collected);
         }
         assert!(archive.trouble().unwrap().to_string().contains("nearly full"));
     }

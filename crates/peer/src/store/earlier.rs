@@ -64,6 +64,12 @@ impl Earlier<'_> {
         })
     }
 
+    /// A restore from links that the old release has run on leaves only this sign. So do a backup by links, and a `chown`.
+    pub fn may_be_linked(&self) -> bool {
+        let mark = self.owner().map(|mark| (self.origins.times)(&mark));
+        mark.is_some_and(|mark| mark.born.is_some_and(|born| mark.changed > born + SHORTEST_LIFE))
+    }
+
     /// The records of jobs that somebody has deleted, by what is left beside them. That release has taken note of
     /// those from before its last change of identity.
     pub fn vanished_records(&self) -> Vec<Key> {

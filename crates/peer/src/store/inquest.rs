@@ -57,8 +57,11 @@ impl Store {
             records.push((Key::Copied, Bytes::default()));
             let _ = remove(&self.path.join(super::IN_TOUCH));
         }
+        let is_linked = is_original && !is_doubted && !records.is_empty() && earlier.may_be_linked();
+        records.extend(is_linked.then(|| (Key::Linked, Bytes::default())));
+        let finding = is_doubted.then_some(Key::Copied).or(is_linked.then_some(Key::Linked));
         // The next write of a record syncs this.
-        if (!is_doubted || self.write(Key::Copied, &[]).is_ok())
+        if finding.is_none_or(|key| self.write(key, &[]).is_ok())
             && witnesses.adopt(&found, &contents, bare).is_ok()
         {
             let anchors = names.iter().filter(|name| name.starts_with(ANCHOR));

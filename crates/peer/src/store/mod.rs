@@ -24,9 +24,9 @@ use baton::Baton;
 use durable::FolderLock;
 use earlier::OWNER;
 use origin::{Origins, Times};
-use protocol::{Bytes, DISK_FORMAT, Join, Joined, Key, ONLY_SPARE_ROOM, check_format};
-use spare_room::SpareRoom;
-use std::collections::BTreeMap;
+use protocol::{Bytes, DISK_FORMAT, JobId, Join, Joined, Key, ONLY_SPARE_ROOM, check_format};
+use spare_room::{Quota, SpareRoom};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
 use std::io::ErrorKind::{AlreadyExists, QuotaExceeded, ReadOnlyFilesystem, StorageFull, WouldBlock};
 use std::io::{self, Write};
@@ -60,6 +60,7 @@ pub struct Store {
     directory: File,
     _lock: FolderLock,
     spare_room: SpareRoom,
+    quota: Quota,
     set_aside: Vec<PathBuf>,
     witnesses: Arc<Witnesses>,
     pub(crate) baton: Arc<Baton>,
@@ -89,6 +90,7 @@ impl Store {
             directory,
             _lock,
             spare_room,
+            quota: Quota::default(),
             set_aside,
             witnesses,
             baton: Arc::new(Baton::take(path)),
@@ -138,6 +140,17 @@ impl Store {
         }
         store.hold_inquest(&names, contents, &mut records);
         Ok((store, records))
+    }
+
+    /// The jobs that have files here and no sound record. One that cannot be read just now may be sound.
+    pub fn orphans(&self, records: &[(Key, Bytes)]) -> Vec<JobId> {
+        let names = self.path.read_dir().into_iter().flatten().flatten().map(|entry| entry.file_name());
+        let mut jobs =
+            BTreeSet::from_iter(names.filter_map(|name| name.to_str()?.split_once('.')?.0.parse().ok()));
+        let sound = records.iter().filter(|(_, record)| protocol::is_intact(record));
+        sound.filter_map(|(key, _)| key.job()).for_each(|job| _ = jobs.remove(&job));
+        let is_lost = |record: Option<Bytes>| record.is_none_or(|it| !protocol::is_intact(&it));
+        jobs.into_iter().filter(|&job| self.read(Key::Job(job)).is_ok_and(is_lost)).collect()
     }
 
     pub fn revocations(&self) -> Stored {
@@ -272,6 +285,7 @@ impl Store {
         match key {
             _ if key.is_folder() => blocks::list(&self.file(key)),
             Key::Manifest(_) => blocks::manifest(&self.file(key)),
+            Key::Room(_) => Ok(Some(self.quota.free_bytes(&self.directory)?.to_le_bytes().into())),
             Key::Span(_, offset, length) => blocks::span(&self.file(key), offset, length),
             _ => Ok(reading::read(&self.file(key))?.map(Bytes::from)),
         }
@@ -293,7 +307,7 @@ impl Store {
             Ok(())
         };
         let is_small = matches!(key, Key::Job(_)) || key.job().is_none();
-        match replace() {
+        match replace().inspect_err(|error| self.quota.note(error)) {
             // The old record's room comes back at once. The pulse is there to tell of trouble, so it does that all the same.
             Err(error) if is_full(&error) && is_small && self.file(key).exists() => {
                 self.spare_room.lend(replace)?;
@@ -313,13 +327,23 @@ impl Store {
 
     /// Like a write of the job's file, with one piece in memory at a time.
     pub fn join(&self, join: &Join) -> io::Result<Joined> {
-        let mut draft = self.draft(Key::File(join.job))?;
-        let joined = join.run(|key| self.read(key).ok()?, &mut draft)?;
-        if joined == Joined::Whole {
-            draft.commit()?;
-            self.baton.count_write();
+        let write = || {
+            let mut draft = self.draft(Key::File(join.job))?;
+            let joined = join.run(|key| self.read(key).ok()?, &mut draft)?;
+            if joined == Joined::Whole {
+                draft.commit()?;
+                self.baton.count_write();
+            }
+            Ok(joined)
+        };
+        write().inspect_err(|error| self.quota.note(error))
+    }
+
+    /// It needs no room. The heir reads the file back before it counts, so a failure costs only this copy.
+    pub fn bequeath(&self, file: Key, heir: JobId) {
+        if !self.file(Key::File(heir)).exists() {
+            let _ = fs::rename(self.file(file), self.file(Key::File(heir)));
         }
-        Ok(joined)
     }
 
     /// Returns whether it is gone. That is not synced: a deleted record that comes back is only an old disk.

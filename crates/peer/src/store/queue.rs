@@ -3,7 +3,7 @@
 
 use super::Store;
 use crate::lock;
-use protocol::{Bytes, Event, Join, Key, WriteId};
+use protocol::{Bytes, Event, JobId, Join, Key, WriteId};
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use tokio::sync::mpsc;
@@ -23,6 +23,7 @@ pub enum Operation {
     Join(Join),
     Read,
     Delete,
+    Bequeath(JobId),
 }
 
 pub struct Queue {
@@ -82,7 +83,7 @@ impl Queue {
                 Operation::Join(join) => return Some(Event::Joined(join.job, Err(error))),
                 Operation::Read => return Some(Event::Read(key, Err(error))),
                 // Nobody would repeat it, and a job has only a few.
-                Operation::Delete => {}
+                Operation::Delete | Operation::Bequeath(_) => {}
             }
         }
         backlog.bytes += operation.bytes();
@@ -125,6 +126,11 @@ impl Queue {
                     key,
                     self.store.read(key).map_err(|error| format!("cannot read {key}: {error}")),
                 ),
+                Operation::Bequeath(heir) => {
+                    self.store.bequeath(key, heir);
+                    self.delete(key);
+                    continue;
+                }
                 Operation::Delete => {
                     self.delete(key);
                     continue;

@@ -5,8 +5,10 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 const BYTES: u64 = 256 << 10;
+const QUOTA_PAUSE: Duration = Duration::from_secs(60);
 
 pub struct SpareRoom(Mutex<PathBuf>);
 
@@ -28,6 +30,26 @@ impl SpareRoom {
     /// After something has been deleted.
     pub fn refill(&self) {
         self.0.try_lock().into_iter().for_each(|path| fill(&path));
+    }
+}
+
+/// The free room that a file system reports leaves a user's quota out. So there is none for a while after that is met.
+#[derive(Default)]
+pub struct Quota(Mutex<Option<Instant>>);
+
+impl Quota {
+    pub fn note(&self, error: &io::Error) {
+        if error.kind() == io::ErrorKind::QuotaExceeded {
+            *crate::lock(&self.0) = Some(Instant::now());
+        }
+    }
+
+    pub fn free_bytes(&self, directory: &fs::File) -> io::Result<u64> {
+        let disk = rustix::fs::fstatvfs(directory)?;
+        let is_met = crate::lock(&self.0).is_some_and(|met| met.elapsed() < QUOTA_PAUSE);
+        // One that keeps no count reports no blocks at all.
+        let free = if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail.saturating_mul(disk.f_frsize) };
+        Ok(if is_met { 0 } else { free })
     }
 }
 

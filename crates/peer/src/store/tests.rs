@@ -308,12 +308,12 @@ fn so_does_one_of_a_single_record_that_is_moved_back_later() {
 }
 
 #[test]
-fn a_restore_from_links_makes_a_copy_though_the_old_release_has_run_since() {
+fn a_restore_from_links_is_suspected_though_the_old_release_has_run_since() {
     let machine = anchored(Times::of);
     machine.run("cp -al data backup; sleep 0.1; rm data/*; cp -al backup/. data; rm -r backup");
     write_as_of_old(&machine, Key::Pulse);
-    let is_doubted = machine.is_doubted();
-    known::fails("an-old-release-covers-up-a-restore", "believed", || assert!(is_doubted, "believed"));
+    assert!((0..2).all(|_| machine.boot().1.contains_key(&Key::Linked)));
+    assert!(!anchored(Times::of).boot().1.contains_key(&Key::Linked));
 }
 
 #[test]

@@ -118,7 +118,12 @@ impl Disks {
                 is_retired: self.retired.contains(&keeper.peer.site),
             }
         };
-        let seats = epoch.keepers().iter().map(seat).collect();
+        let mut seats = Vec::from_iter(epoch.keepers().iter().map(seat));
+        if seats.iter().any(|seat| seat.disk == Evidence::Unheard) {
+            for seat in seats.iter_mut().filter(|seat| seat.is_copy && seat.disk == Evidence::Restarted) {
+                (seat.disk, seat.record) = (Evidence::Doubted, seat.record.min(Evidence::Doubted));
+            }
+        }
         Roll { epoch, seats, has_silent_outsider: self.silent_outsider.is_some() }
     }
 
@@ -155,7 +160,7 @@ mod tests {
 
     const JOBS: [JobId; 2] = [Digest([0; 16]), Digest([1; 16])];
 
-    /// A letter for each keeper: steady, an heir, restarted, copied, copied and moved, wiped, absent, with a damaged
+    /// A letter for each keeper: steady, an heir, restarted, copied, copied and moved, linked, wiped, absent, with a damaged
     /// record of the keepers, or the number of a job that it has lost.
     fn seal(sites: [&str; 3], is_final: bool) -> Option<BTreeSet<JobId>> {
         let epoch = Epoch::first(Epoch::keepers_for_test(sites.map(|site| site.len() as u16)));
@@ -165,8 +170,9 @@ mod tests {
             let mut renamed = Process { identity: Identity(!keeper.identity.0), ..restarted };
             renamed.peer.address.set_port(keeper.peer.address.port() + 100 * u16::from(state == 'm'));
             let lost = state.to_digit(10).map(|job| JOBS[job as usize]).into_iter().collect();
-            let (is_doubted, is_original) = (matches!(state, 'c' | 'm' | 'd'), !matches!(state, 'c' | 'm'));
-            if is_doubted || state.is_numeric() {
+            let (is_doubted, is_original) =
+                (matches!(state, 'c' | 'm' | 'd'), !matches!(state, 'c' | 'm' | 'l'));
+            if is_doubted || !is_original || state.is_numeric() {
                 let formers = vec![Former { identity: keeper.identity, is_doubted, lost, is_original }];
                 disks.hear(renamed, &Past { formers, ..Past::default() });
             } else if state == 'h' {
@@ -217,6 +223,12 @@ mod tests {
         for sites in [["r", "s", "-"], ["w", "w", "s"], ["sss", "ccc", "---"], ["sss", "sr-", "---"]] {
             assert!(!can_seal(sites, false), "{sites:?}");
         }
+    }
+
+    #[test]
+    fn a_disk_that_may_be_a_copy_counts_as_one_only_while_a_keeper_is_unheard() {
+        assert!(!can_seal(["ll", "ll", "l-"], false) && can_seal(["rr", "rr", "l-"], false));
+        assert!(can_seal(["lll", "lll", "llw"], false) && !can_seal(["ccc", "ccc", "ccw"], false));
     }
 
     #[test]

@@ -169,7 +169,7 @@ impl Handover {
             for &(job, mark) in &page.marks {
                 let before = self.wanted.get(job).unwrap_or(mark);
                 self.wanted.set(job, Some(before.join(mark)));
-                if mark.is_cheaper_than(before) || before.join(mark) == mark {
+                if mark.has_better_tree_than(before) || before.join(mark) == mark {
                     self.holders.insert(job, from);
                 }
             }

@@ -3,6 +3,7 @@
 
 use super::floors::Floors;
 use crate::JobId;
+use crate::base::ballot::Ballot;
 use crate::base::inventory::Holding;
 use crate::base::job_set::{Bucket, JobSet, Value};
 use crate::base::message::{Buckets, Fingerprint, Marks};
@@ -24,13 +25,13 @@ impl Value for Mark {
     }
 
     fn fingerprint(self, job: JobId) -> Fingerprint {
-        let Self { cost, unrounded, end, bound, unchecked } = self;
+        let Self { cost, unrounded, end, bound, unchecked, ballot } = self;
         let cost = unrounded.iter().flat_map(|digits| digits.0).fold(cost, |all, digit| mix(all) ^ digit);
         let [bound, unchecked] = [bound, unchecked].map(|bound| bound.filter(|&bound| bound > 0));
         let end = end.map_or(0, |kind| kind as u64 + 1)
             ^ bound.map_or(0, mix)
             ^ unchecked.map_or(0, |said| mix(!said));
-        mix(mix(mix(job.short()) ^ cost) ^ end).into()
+        mix(mix(mix(mix(job.short()) ^ cost) ^ end) ^ ballot.map_or(0, Ballot::fingerprint)).into()
     }
 }
 

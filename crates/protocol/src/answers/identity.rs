@@ -37,12 +37,13 @@ impl Identities {
         let record = |wanted| records.iter().find(|(key, _)| *key == wanted).map(|(_, bytes)| bytes);
         let stored = record(Key::Identities).and_then(|bytes| unseal::<(Identity, Vec<Former>)>(bytes));
         let is_copy = record(Key::Copied).is_some();
+        let may_be_copy = is_copy || record(Key::Linked).is_some();
         let damaged = || records.iter().filter(|(key, _)| key.job().is_some_and(|job| !jobs.knows(job)));
         let mut lost: BTreeSet<JobId> = damaged().filter_map(|(key, _)| key.job()).collect();
         let (noted, mut formers) = stored.clone().map_or((None, Vec::new()), |(one, all)| (Some(one), all));
         // The last boot may have given it up, and then have written the damaged record again.
         let is_given_up = |identity: &Identity| formers.iter().any(|former| former.identity == *identity);
-        if let Some(identity) = last.filter(|last| !is_copy && lost.is_empty() && !is_given_up(last)) {
+        if let Some(identity) = last.filter(|last| !may_be_copy && lost.is_empty() && !is_given_up(last)) {
             out.restore_identity(identity);
         }
         // Without its record of the keepers, a disk has forgotten the proposals that it vouched for.
@@ -57,7 +58,7 @@ impl Identities {
         }
         for former in &mut formers {
             former.is_doubted |= is_copy || last.is_none();
-            former.is_original &= !is_copy;
+            former.is_original &= !may_be_copy;
             former.lost.extend(&lost);
         }
         formers.retain(|former| former.identity != out.identity() && former.lost.len() <= MOST_LOST_JOBS);
@@ -70,7 +71,9 @@ impl Identities {
             write_at: (stored != Some((out.identity(), formers.clone()))).then_some(out.now()),
             given_up: last.or(noted).filter(|&identity| identity != out.identity()),
             formers,
-            evidence: torn.chain(is_copy.then_some(Key::Copied)).collect(),
+            evidence: torn
+                .chain([Key::Copied, Key::Linked].into_iter().filter(|&key| record(key).is_some()))
+                .collect(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! What clients are told about a job, and how it is kept from going back (rules 8 and 9).
 //!
 //! A job's [`Verdict`](crate::base::verdict::Verdict) only grows, so its copies at the fleet's keepers form a register that
-//! needs no consensus. A client is shown a verdict only after a `poll` has read a quorum of them and written it back.
+//! needs no leader. A client is shown a verdict only after a `poll` has read a quorum of them and written it back.
 //!
 //! The keepers change in numbered `epochs`. A first gateway (`upkeep`) proposes one when a keeper dies, restarts or
 //! moves, or a site gains peers, and a `handover` installs it. Until then a poll needs a quorum of both.
@@ -10,7 +10,7 @@
 //! jobs, and every change, whether a client asks for it or another peer passes it on (`orders`). Polls and canvasses are
 //! put, repeated and heard in one way (`asking`).
 //!
-//! Safety rests on `base::epoch`, `base::epochs`, `poll`, `handover`, `disks`, `seal`, `outsiders` and `floors` alone. No timeout decides anything there, and `model` checks them.
+//! Safety rests on `base::ballot`, `base::epoch`, `base::epochs`, `poll`, `outrun`, `handover`, `disks`, `seal`, `outsiders` and `floors` alone. No timeout decides anything there, and `model` checks them.
 
 mod arrears;
 mod asking;
@@ -25,12 +25,14 @@ mod handover;
 mod holdings;
 mod identity;
 mod keepers;
+mod leftovers;
 mod line_ends;
 mod listing;
 mod margin;
 #[cfg(test)]
 mod model;
 mod orders;
+mod outrun;
 mod outsiders;
 mod pages;
 mod poll;
@@ -63,12 +65,14 @@ use crate::overlay::Overlay;
 use crate::spread::Files;
 use crate::truth::{Job, Jobs};
 use crate::{
-    Bytes, Founding, JobId, KeepersView, Key, Obstacle, PeerId, Process, Reply, RequestId, Ticket, Time,
+    Bytes, Effect, Founding, JobId, KeepersView, Key, Obstacle, PeerId, Process, Reply, RequestId, Ticket,
+    Time,
 };
 use canvasses::Canvasses;
 use disks::Disks;
 use founders::{Founders, Hindrance};
 use keepers::Keepers;
+use leftovers::Leftovers;
 use line_ends::LineEnds;
 use orders::Orders;
 use outsiders::Outsiders;
@@ -85,6 +89,7 @@ pub struct Answers {
     pages: Pages,
     founders: Founders,
     upkeep: Upkeep,
+    leftovers: Leftovers,
     line_ends: LineEnds,
     orders: Orders,
     outsiders: Outsiders,
@@ -114,16 +119,25 @@ impl Answers {
 
     /// Drops the jobs whose uploads broke off long ago, unless this keeper has been handed a floor for them.
     pub fn drop_abandoned(&mut self, jobs: &mut Jobs, out: &mut Outbox) {
-        let is_due = |job: &&Job| {
-            job.abandoned_for(out) > out.timing.broken_upload_kept()
-                && self.keepers.arrears.floors().get(job.id).is_none()
-                && !job.is_asked_for()
-                && !Jobs::BESIDE_THE_FILE.iter().any(|key| out.writes.is_pending(key(job.id)))
-        };
+        let is_due =
+            |job: &&Job| job.abandoned_for(out) > out.timing.broken_upload_kept() && !job.is_asked_for();
         for job in Vec::from_iter(jobs.awake().filter(is_due).map(|job| job.id)) {
-            self.registers.remove(&job);
+            self.sweep(job, jobs, out);
+        }
+    }
+
+    /// All but its file. Returns whether it could.
+    fn sweep(&mut self, job: JobId, jobs: &mut Jobs, out: &mut Outbox) -> bool {
+        let is_free = self.keepers.arrears.floors().get(job).is_none() && !out.writes.has_pending_of(job);
+        if is_free {
+            self.polls -= u32::from(self.registers.remove(&job).is_some_and(|it| it.is_polling()));
             jobs.drop_abandoned(job, out);
         }
+        is_free
+    }
+
+    pub fn on_orphans(&mut self, orphans: Vec<JobId>) {
+        self.leftovers.orphans.extend(orphans.into_iter().map(|job| (job, None)));
     }
 
     pub fn on_change(&mut self, from: PeerId, change: Change, overlay: &mut Overlay, out: &mut Outbox) {
@@ -201,7 +215,7 @@ impl Answers {
         } else if vote.stored.is_some() {
             job.on_crossed();
         }
-        vote.stored.into_iter().chain(vote.ahead).for_each(|mark| job.take_bound_of(mark));
+        vote.stored.into_iter().chain(vote.ahead).for_each(|mark| job.take_from_mark(mark));
         let is_verified = vote
             .verdict
             .as_mut()
@@ -248,6 +262,7 @@ impl Answers {
     /// The client gets its reply by the waiter's deadline.
     pub fn wait(&mut self, waiter: Waiter, job: &mut Job, out: &mut Outbox) {
         self.keepers.learn_from(&job.spec.ticket, out);
+        job.last_wanted = out.now();
         self.registers.entry(job.id).or_default().wait(waiter, job);
     }
 
@@ -296,6 +311,13 @@ impl Answers {
         let is_worth = || has_caught_up && self.keepers.may_answer(overlay, out);
         self.tombstones.advance(is_worth, &mut self.canvasses, jobs);
         self.line_ends.advance(&mut self.canvasses, jobs, out);
+        if has_caught_up {
+            for job in self.leftovers.advance(&mut self.canvasses, jobs, out) {
+                if self.sweep(job, jobs, out) {
+                    out.emit(Effect::Delete(Key::File(job)));
+                }
+            }
+        }
         self.orders.advance(&mut self.canvasses, out);
         self.canvasses.advance(&mut self.keepers, jobs, overlay, out);
     }

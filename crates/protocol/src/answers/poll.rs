@@ -2,28 +2,36 @@
 //!
 //! 1. Read a quorum of each epoch of the job's chain. That finds everything acknowledged before the poll began.
 //! 2. Write the result until a quorum of each has stored it. Some may lack the job's file, so the sites that hold that are counted apart.
+//! 3. Unless its tree is chosen, take that to the next round of its [ballot](crate::base::ballot), and write again.
 //!
 //! One round of votes can do both. A vote also tells of any epoch that its voter knows, so a poll either reaches a
 //! keeper before a handover does, which then finds the value there, or goes on to the new keepers too.
 
+use crate::base::ballot::Ballot;
 use crate::base::epoch::Epoch;
-use crate::base::message::{Vote, VotersFile};
+use crate::base::message::{Outrun, Vote, VotersFile};
 use crate::base::verdict::{Mark, Verdict};
 use crate::{Incarnation, PeerId, Process};
 use search::flaws::{Flaw, is_planted};
 use std::collections::{BTreeMap, BTreeSet};
 
+type Voter = (PeerId, Incarnation);
+
 #[cfg_attr(test, derive(Clone, PartialEq, Eq, Hash))]
 pub struct Poll {
     round: u64,
-    /// What will be acknowledged. It is fixed once the read is over.
+    /// What will be acknowledged. But for its ballot, it is fixed once the read is over.
     value: Verdict,
     is_reading: bool,
+    /// Its tree is chosen, though no keeper may have stored that.
+    has_chosen: bool,
     chain: Vec<Epoch>,
     /// The chain has changed since the round began, so a voter may be an earlier boot than the keeper at its address.
     has_moved_on: bool,
     /// The most that each voter has said it stores.
-    votes: BTreeMap<(PeerId, Incarnation), Option<Mark>>,
+    votes: BTreeMap<Voter, Option<Mark>>,
+    /// What those that have gone on to a cheaper tree remember.
+    outrun: BTreeMap<Voter, Outrun>,
     /// Those of them whose disks hold the file too.
     holders: BTreeMap<PeerId, Incarnation>,
     /// Each voter's first vote that names a verdict which this peer has yet to get. Later ones may always be further ahead.
@@ -34,14 +42,16 @@ impl Poll {
     /// The `round` is random, so that no vote from before this moment counts.
     pub fn new(value: Verdict, chain: &[&Epoch], round: u64) -> Self {
         let chain = chain.iter().copied().cloned().collect();
-        let (has_moved_on, votes, holders, early) = Default::default();
+        let (has_chosen, has_moved_on, votes, outrun, holders, early) = Default::default();
         Self {
             round,
             value,
             is_reading: !is_planted(Flaw::NoRead),
             chain,
+            has_chosen,
             has_moved_on,
             votes,
+            outrun,
             holders,
             early,
         }
@@ -78,14 +88,20 @@ impl Poll {
         }
         let known = self.votes.entry((from, incarnation)).or_default();
         *known = vote.stored.filter(|new| known.is_none_or(|old| new.covers(old))).or(*known);
+        if let Some((price, ballot)) = vote.outrun.filter(|&(price, _)| price == self.value.mark().price()) {
+            let known = self.outrun.get(&(from, incarnation)).filter(|it| it.0 == price).and_then(|it| it.1);
+            let ballot = ballot.map(|ballot| known.map_or(ballot, |known| known.join(ballot)));
+            self.outrun.insert((from, incarnation), (price, ballot));
+        }
         let theirs = vote.verdict.as_ref().map(Verdict::mark).or(ahead);
         debug_assert!(theirs.is_none_or(|theirs| merged.mark().covers(theirs)));
         if self.is_reading && theirs.is_some_and(|theirs| !self.value.mark().covers(theirs)) {
-            debug_assert!(merged.mark().covers(self.value.mark().without_bound()), "a value only grows");
-            self.value = merged.clone();
+            let before = std::mem::replace(&mut self.value, merged.clone());
+            self.value.merge_unread(&before);
         }
-        if self.is_reading {
-            self.value.raise_bound(vote.stored.and_then(|stored| stored.bound));
+        if let Some(stored) = vote.stored.filter(|_| self.is_reading) {
+            self.value.raise_bound(stored.bound);
+            self.value.take_ballot_of(stored);
         }
     }
 
@@ -101,20 +117,56 @@ impl Poll {
         self.early.iter().filter(|_| self.is_reading).filter_map(|(&peer, vote)| Some((peer, vote.ahead?)))
     }
 
-    /// Returns whether a quorum now stores the value. `chain` must take in what every vote so far has told of epochs.
+    /// Returns whether a quorum now stores the value, and its tree is chosen. `chain` must take in what every vote so far has told of epochs.
     pub fn advance(&mut self, chain: &[&Epoch]) -> bool {
         if !self.chain.iter().eq(chain.iter().copied()) {
             let recoveries = chain.iter().map(|epoch| epoch.recoveries()).max();
-            if self.is_reading || recoveries != self.chain.iter().map(Epoch::recoveries).max() {
+            let is_open = self.is_reading || self.open_ballot().is_some();
+            if is_open || recoveries != self.chain.iter().map(Epoch::recoveries).max() {
                 // A new keeper may have voted before the handover reached it, and a recovery gives up on those that were read.
-                *self = Self::new(std::mem::take(&mut self.value), chain, self.round.wrapping_add(1));
+                self.read_again(chain);
             } else {
                 // A second read would find a later value, and wait for every disk to store that too.
                 (self.chain, self.has_moved_on) = (chain.iter().copied().cloned().collect(), true);
             }
         }
         self.is_reading &= !self.has_quorums(|_| true);
-        !self.is_reading && self.has_quorums(|stored| self.is_covered_by(stored))
+        let is_stored = !self.is_reading && self.has_quorums(|voter| self.is_covered_by(self.votes[voter]));
+        is_stored && self.open_ballot().is_none_or(|own| self.count(own, chain))
+    }
+
+    fn read_again(&mut self, chain: &[&Epoch]) {
+        *self = Self::new(std::mem::take(&mut self.value), chain, self.round.wrapping_add(1));
+    }
+
+    fn open_ballot(&self) -> Option<Ballot> {
+        self.value.ballot.filter(|own| !own.is_chosen() && !self.has_chosen && !is_planted(Flaw::NoWriteBack))
+    }
+
+    /// What the voter has said of the trees of the value's price. That is `Some(None)` if it cannot tell.
+    fn ballot_at(&self, voter: &Voter) -> Option<Option<Ballot>> {
+        let price = self.value.mark().price();
+        let stored = self.votes[voter].filter(|stored| stored.price() == price).map(|stored| stored.ballot);
+        self.outrun.get(voter).filter(|it| it.0 == price).map(|it| it.1).or(stored)
+    }
+
+    fn has_ballot(&self, voter: &Voter, own: Ballot) -> bool {
+        self.ballot_at(voter).flatten().is_some_and(|theirs| theirs.covers(own))
+    }
+
+    /// Returns whether the tree is chosen.
+    fn count(&mut self, own: Ballot, chain: &[&Epoch]) -> bool {
+        let all = || self.votes.keys().filter_map(|voter| self.ballot_at(voter));
+        let count = all().flatten().fold(own, Ballot::join);
+        let is_counted = self.has_quorums(|voter| self.has_ballot(voter, own));
+        if count.tree != own.tree || (!is_counted && all().any(|ballot| ballot.is_none())) {
+            self.read_again(chain);
+        } else if is_counted && own.next(count).is_chosen() {
+            self.has_chosen = true;
+        } else if is_counted {
+            self.value.ballot = Some(own.next(count));
+        }
+        self.has_chosen
     }
 
     fn is_covered_by(&self, stored: Option<Mark>) -> bool {
@@ -124,7 +176,7 @@ impl Poll {
 
     /// Whether disks of two sites hold the value with the job's file. Nothing new is shown before (rule 8).
     pub fn has_copies(&self) -> bool {
-        let has_value = |voter: &(PeerId, Incarnation)| self.is_covered_by(self.votes[voter]);
+        let has_value = |voter: &Voter| self.is_covered_by(self.votes[voter]);
         let holders = self.holders.iter().map(|(&peer, &boot)| (peer, boot)).filter(has_value);
         let sites =
             |peers: &mut dyn Iterator<Item = PeerId>| BTreeSet::from_iter(peers.map(|peer| peer.site)).len();
@@ -147,25 +199,28 @@ impl Poll {
         let has_voted = self.votes.keys().any(|&(voter, _)| voter == peer);
         let mut keepers = self.chain.iter().flat_map(Epoch::keepers).filter(|keeper| keeper.peer == peer);
         keepers.all(|keeper| match self.votes.get(&(peer, keeper.incarnation)) {
-            Some(stored) => stored.is_some_and(|stored| stored.covers(self.value.mark())),
+            Some(stored) => {
+                stored.is_some_and(|stored| stored.covers(self.value.mark()))
+                    && self.open_ballot().is_none_or(|own| self.has_ballot(&(peer, keeper.incarnation), own))
+            }
             None => has_voted && !self.has_moved_on,
         })
     }
 
-    /// Whether it need not be sent the value. A bound travels in the mark. One boot does not speak for another's disk.
+    /// Whether it need not be sent the value. A bound and a ballot travel in the mark. One boot does not speak for another's disk.
     pub fn is_stored_at(&self, peer: PeerId) -> bool {
         let mut boots = self.votes.range((peer, 0)..=(peer, Incarnation::MAX)).peekable();
-        let tree = self.value.mark().without_bound();
-        boots.peek().is_some() && boots.all(|(_, stored)| stored.is_some_and(|stored| stored.covers(tree)))
+        let has_it = |stored: Mark| !stored.needs_verdict_of(self.value.mark());
+        boots.peek().is_some() && boots.all(|(_, stored)| stored.is_some_and(has_it))
     }
 
-    fn has_quorums(&self, counts: impl Fn(Option<Mark>) -> bool) -> bool {
+    fn has_quorums(&self, counts: impl Fn(&Voter) -> bool) -> bool {
         let has_voted = |keeper: &Process| {
             let boots = match is_planted(Flaw::VotesAtBoot) {
                 true => (keeper.peer, 0)..=(keeper.peer, Incarnation::MAX),
                 false => (keeper.peer, keeper.incarnation)..=(keeper.peer, keeper.incarnation),
             };
-            self.votes.range(boots).any(|(_, &stored)| counts(stored))
+            self.votes.range(boots).any(|(voter, _)| counts(voter))
         };
         let heeded = if is_planted(Flaw::IgnoresPendingEpochs) { 1 } else { usize::MAX };
         !self.chain.is_empty() && self.chain.iter().take(heeded).all(|epoch| epoch.is_quorum(has_voted))

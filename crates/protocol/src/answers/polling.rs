@@ -10,7 +10,7 @@ use crate::base::tuning::{LONGEST_FILE_IN_POLLS, STAND_INS};
 use crate::base::verdict::Mark;
 use crate::overlay::Overlay;
 use crate::truth::Job;
-use crate::{PeerId, Process, Site, Time};
+use crate::{Digest, PeerId, Process, Site, Time};
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,8 +18,8 @@ use std::time::Duration;
 pub struct Polling {
     pub poll: Poll,
     pub asking: Asking,
-    /// What was last sent: the digest of the epochs, the mark, whether files count, and whether small keepers may vote.
-    sent: Option<(u64, Mark, bool, bool)>,
+    /// What was last sent: the round, the digest of the epochs, the mark, whether files count, and whether small keepers may vote.
+    sent: Option<(u64, u64, Mark, bool, bool)>,
     /// Whether somebody waits for two sites to hold the file.
     pub counts_files: bool,
     /// When each voter last said that it does.
@@ -37,8 +37,8 @@ pub struct Polling {
     sent_value: BTreeMap<PeerId, (Mark, Time)>,
     /// The verdict that a voter was last asked to send, and when to ask another.
     fetching: Option<(Mark, Time)>,
-    /// When each site last said that it stores the proved answer.
-    proof_stored: BTreeMap<Site, Time>,
+    /// When each site last said that it stores a proved answer with each tree.
+    proof_stored: BTreeMap<(Site, Option<Digest>), Time>,
     /// Whether a better verdict is waiting to be verified here.
     pub is_behind: bool,
     /// Who has answered, and whether the last answer was a vote that counts.
@@ -79,8 +79,8 @@ impl Polling {
             job.on_stored_twice();
         }
         let is_safe = |mark| vote.file == VotersFile::Held || job.acknowledged.covers(mark);
-        if vote.stored.is_some_and(|mark| mark.is_proved() && is_safe(mark)) {
-            self.proof_stored.insert(from.site, out.now());
+        if let Some(mark) = vote.stored.filter(|&mark| mark.is_proved() && is_safe(mark)) {
+            self.proof_stored.insert((from.site, mark.ballot.map(|it| it.tree)), out.now());
         }
     }
 
@@ -115,9 +115,9 @@ impl Polling {
     }
 
     pub fn progress(&self, out: &Outbox) -> Progress {
-        let sites =
-            self.proof_stored.values().filter(|&&heard| out.since(heard) <= out.timing.silence()).count();
         let mark = self.poll.value().mark();
+        let lately = self.proof_stored.iter().filter(|&(_, &heard)| out.since(heard) <= out.timing.silence());
+        let sites = lately.filter(|((_, tree), _)| *tree == mark.ballot.map(|it| it.tree)).count();
         match mark.is_proved() {
             // Only a quorum knows whether a cheaper tree of a rounded job has been shown.
             true if sites >= out.config().sites_to_store() && !mark.is_unbeatable() => Progress::Unproved,
@@ -132,8 +132,13 @@ impl Polling {
         let (round, mark, is_slow) = (poll.round(), poll.value().mark(), age >= out.timing.retry());
         let is_new = self.sent.is_none() && !job.has_crossed();
         let file = job.file.bytes().filter(|bytes| is_new && bytes.len() <= LONGEST_FILE_IN_POLLS);
-        let gist =
-            (keepers.digest(), mark, self.counts_files, self.has_small_voters && job.was_stored_twice());
+        let gist = (
+            round,
+            keepers.digest(),
+            mark,
+            self.counts_files,
+            self.has_small_voters && job.was_stored_twice(),
+        );
         if self.sent.replace(gist) != Some(gist) {
             self.asking.renew(out);
         }
@@ -152,7 +157,7 @@ impl Polling {
         }
         // Keepers can usually build a running job's value from the parts' solutions, which are flooded anyway, and have
         // an end from the peer that made it. The rest get it once they have answered, so a full link is not sent more.
-        let tree = mark.without_bound();
+        let tree = mark.bare();
         let is_news = match mark.end {
             Some(_) => job.acknowledged.is_owed(),
             None => (job.search().is_none() || mark.unrounded.is_some()) && !job.acknowledged.covers(tree),

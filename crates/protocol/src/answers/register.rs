@@ -83,7 +83,7 @@ impl Register {
             if job.does_without_file() || !keep.mark.is_cheaper_than(job.verdict().mark()) {
                 job.tree.fetch(keep.mark, from, out);
             }
-        } else if keep.mark.end.is_none() && keep.mark.is_cheaper_than(job.verdict().mark()) {
+        } else if keep.mark.end.is_none() && keep.mark.has_better_tree_than(job.verdict().mark()) {
             self.lacks_tree = Some(keep.mark);
         }
         job.file.verify_on_disk(out);
@@ -188,8 +188,10 @@ impl Register {
         polling.is_stored = polling.poll.advance(&chain)
             && !is_behind
             && chain.iter().any(|epoch| epoch.spans_enough_sites(out.config()));
+        job.keep_up_with(polling.poll.value(), out);
         polling.doubt_old_copies(out);
         let (mark, has_copies) = (polling.poll.value().mark(), polling.poll.has_copies());
+        let mark = if polling.is_stored { mark.chosen() } else { mark };
         // That a job with no tree was acknowledged is in no record, which spares a write.
         let is_new =
             job.acknowledged.lacks_answer_of(mark) && (mark.needed_the_file() || !job.was_stored_twice());
@@ -205,6 +207,7 @@ impl Register {
             self.last_result = Some(mark);
             keepers.confirm();
             job.acknowledged.raise_by_poll(mark);
+            job.take_ballot_of(mark);
             // They may have to show it again without this peer. The catalog tells of an end.
             if is_new && mark.needed_the_file() && mark.end.is_none() {
                 out.send_to_all(&Vec::from_iter(polling.poll.keepers()), Body::Acknowledged(job.id, mark));

@@ -2,6 +2,7 @@
 
 use super::holdings::stored;
 use super::keepers::Keepers;
+use super::outrun::PastBallots;
 use crate::base::message::{Body, Call, Keep, Vote, VotersFile};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::{LONGEST_TREE_IN_VOTES, MOST_ASKERS};
@@ -13,6 +14,8 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub struct Voter {
     askers: BTreeMap<PeerId, Asker>,
+    /// Only a running job is sure to have kept its voter.
+    past: PastBallots,
 }
 
 /// A peer that waits to hear that its mark is stored here.
@@ -38,7 +41,7 @@ impl Voter {
         let Keep { call, mark, read, counts_files, .. } = *keep;
         let until = out.now() + out.timing.request;
         let mut asker = Asker { call, mark, read, counts_files, told: None, until };
-        if asker.advance(from, job, keepers, out) && self.askers.len() < MOST_ASKERS {
+        if asker.advance(from, job, &mut self.past, keepers, out) && self.askers.len() < MOST_ASKERS {
             self.askers.insert(from, asker);
         }
     }
@@ -46,7 +49,7 @@ impl Voter {
     pub fn advance(&mut self, job: &mut Job, keepers: &Keepers, out: &mut Outbox) {
         self.askers.retain(|&peer, asker| {
             job.assemble_if_short_of(asker.mark, out);
-            asker.advance(peer, job, keepers, out) && out.now() < asker.until
+            asker.advance(peer, job, &mut self.past, keepers, out) && out.now() < asker.until
         });
     }
 
@@ -61,7 +64,14 @@ impl Voter {
 
 impl Asker {
     /// Returns whether it still waits.
-    fn advance(&mut self, peer: PeerId, job: &Job, keepers: &Keepers, out: &mut Outbox) -> bool {
+    fn advance(
+        &mut self,
+        peer: PeerId,
+        job: &Job,
+        past: &mut PastBallots,
+        keepers: &Keepers,
+        out: &mut Outbox,
+    ) -> bool {
         if self.counts_files {
             job.look_for_file(out);
         }
@@ -76,7 +86,7 @@ impl Asker {
         };
         if self.told < Some(stage) {
             self.told = Some(stage);
-            vote(peer, *self, job, keepers, out);
+            vote(peer, *self, job, past, keepers, out);
         }
         stage != Stage::Done
     }
@@ -90,12 +100,13 @@ fn signature(job: &Job, keepers: &Keepers, out: &mut Outbox) -> Option<Incarnati
     keepers.signature(job.spec.ticket.founding, out).filter(|_| !keepers.arrears.holds_back(job))
 }
 
-fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox) {
-    // A bound travels in the stored mark. Until there is one, a resumed job may hold a bound that its predecessor showed.
+fn vote(to: PeerId, asker: Asker, job: &Job, past: &mut PastBallots, keepers: &Keepers, out: &mut Outbox) {
+    // A bound and a ballot travel in the stored mark. Until there is one, a resumed job may hold a bound that its predecessor showed.
     let stored = stored(job);
     debug_assert!(stored.is_none_or(|stored| job.verdict().mark().covers(stored)), "a disk is never ahead");
     let asked = if stored.is_some() { asker.mark.without_bound() } else { asker.mark };
-    let news = Some(job.verdict()).filter(|verdict| asker.read && !asked.covers(verdict.mark()));
+    let is_news = |own: Mark| !asked.with_ballot_of(own).covers(own);
+    let news = Some(job.verdict()).filter(|verdict| asker.read && is_news(verdict.mark()));
     let is_long = job.verdict().best.as_ref().is_some_and(|best| best.bytes.len() > LONGEST_TREE_IN_VOTES);
     let is_brief = (is_long && asker.call.is_brief) || job.has_large_tree();
     let vote = Vote {
@@ -105,6 +116,7 @@ fn vote(to: PeerId, asker: Asker, job: &Job, keepers: &Keepers, out: &mut Outbox
         verdict: news.filter(|_| !is_brief).cloned(),
         ahead: news.filter(|_| is_brief).map(Verdict::mark),
         stored,
+        outrun: stored.and_then(|stored| past.on_vote(asker.mark, stored, job.is_running())),
         file: match job.stored() {
             Some(_) if job.holds_file(out) => VotersFile::Held,
             Some(_) => VotersFile::Remembered,

@@ -60,6 +60,8 @@ pub enum Request {
     List,
     /// Those that this peer has heard of. It is a hint.
     OwnList,
+    /// Those that were submitted with this ticket. All that were acknowledged are among them.
+    JobsOf(Ticket),
     /// Waits until a quorum of this ticket's keepers answers.
     ReachQuorum(Ticket),
     /// Waits until these peers are seen to be a quorum of the keepers. What they have stored then reaches every change.
@@ -84,6 +86,7 @@ pub enum Request {
 #[derive(Clone, Debug)]
 pub enum Reply {
     Ticket(Ticket),
+    Specs(Vec<crate::Spec>),
     /// The answer to `Submit`, `Status`, `Cancel`, `SetPriority`, `Resume` and `Forget`.
     Job(Box<JobView>),
     List(Vec<(JobId, JobOptions)>),
@@ -140,6 +143,8 @@ pub struct JobView {
     pub best: Option<Arc<Solution>>,
     /// The one to show instead, where costs were rounded: the best in the user's own numbers.
     pub cheapest: Option<Arc<Solution>>,
+    /// The digest of the one of those two that is shown.
+    pub tree: Option<crate::Digest>,
     pub acknowledged: Acknowledged,
     /// Acknowledged like the solution, so it never falls (rule 9).
     pub lower_bound: Cost,

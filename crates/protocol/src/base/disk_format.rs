@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ops::RangeInclusive;
 
 /// Raised whenever a record changes after a release.
-pub const DISK_FORMAT: u8 = 12;
+pub const DISK_FORMAT: u8 = 13;
 /// Release 0.2 wrote it. It is never raised: what users have stored opens in every later release.
 pub const OLDEST_DISK_FORMAT: u8 = 9;
 pub(crate) const READABLE: RangeInclusive<u8> = OLDEST_DISK_FORMAT..=DISK_FORMAT;

@@ -21,6 +21,8 @@ pub enum Event {
     Written(WriteId, Result<(), String>),
     /// What the disk holds under the key, which may be old or damaged, or why it cannot be read just now.
     Read(Key, Result<Option<Bytes>, String>),
+    /// After the boot: the jobs of which the disk has something, but no sound record.
+    Orphans(Vec<JobId>),
     /// The keys under which the disk may not have what was expected.
     Looked(Vec<Key>),
     /// The same for an [`Effect::ReadBack`].
@@ -80,6 +82,11 @@ pub enum Effect {
     /// The same, but it reads every byte, and answers with [`Event::ReadBack`]. No look waits for it.
     ReadBack(Vec<Expected>),
     Delete(Key),
+    /// Deletes the job's file. It first becomes the heir's, unless that has one.
+    Bequeath {
+        job: JobId,
+        heir: JobId,
+    },
     /// Deletes the job's [`ProofPiece`](crate::ProofPiece)s, and whatever was made of them.
     DiscardProof(JobId),
     /// Runs a task on a [`Worker`](crate::Worker) thread. Up to [`Config::most_workers`] run at once.

@@ -2,6 +2,7 @@
 //! Nothing here decides what a peer does next.
 
 pub mod activity;
+pub mod ballot;
 pub mod bookmark;
 pub mod claims;
 pub mod client;

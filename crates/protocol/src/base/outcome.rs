@@ -34,7 +34,8 @@ impl Outcome {
     /// `None` if a solution is not the instance's, or the status contradicts it.
     pub fn verified(self, instance: &dyn Instance) -> Option<Verified> {
         let mut verdict = Verdict::default();
-        for solution in self.best.iter().chain(&self.cheapest) {
+        // Of equals the first stays, and that must be the one that was shown.
+        for solution in self.cheapest.iter().chain(&self.best) {
             instance.cost_of(&solution.bytes).filter(|&cost| cost == solution.cost)?;
             verdict.merge(&Verdict::of(solution.clone()), Some(instance));
         }

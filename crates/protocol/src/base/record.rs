@@ -27,6 +27,8 @@ pub enum Key {
     Identities,
     /// The host makes this, empty, when it finds that the disk is a copy. The peer deletes it once it has taken note.
     Copied,
+    /// The same for a disk from before 0.5 that may have been restored from hard links, or only backed up so.
+    Linked,
     /// Written only to see that the disk works, and never read.
     Pulse,
     /// The spec and the register. Losing this or the file loses what was acknowledged.
@@ -51,14 +53,20 @@ pub enum Key {
     Manifest(JobId),
     /// Nor is this. A read gives the bytes of that file from an offset, and up to a length.
     Span(JobId, u32, u32),
+    /// Nor this. A read gives how many bytes the disk has free for the job's file, as a little-endian `u64`.
+    Room(JobId),
 }
 
 impl Key {
     pub fn job(self) -> Option<JobId> {
         match self {
-            Self::Roster | Self::Filled | Self::Keepers | Self::Identities | Self::Copied | Self::Pulse => {
-                None
-            }
+            Self::Roster
+            | Self::Filled
+            | Self::Keepers
+            | Self::Identities
+            | Self::Copied
+            | Self::Linked
+            | Self::Pulse => None,
             Self::Job(job)
             | Self::File(job)
             | Self::Plan(job)
@@ -70,6 +78,7 @@ impl Key {
             | Self::Piece(job, _)
             | Self::Pieces(job)
             | Self::Manifest(job)
+            | Self::Room(job)
             | Self::Span(job, ..) => Some(job),
         }
     }
@@ -79,7 +88,7 @@ impl Key {
     }
 
     pub fn is_of_pieces(self) -> bool {
-        matches!(self, Self::Piece(..) | Self::Pieces(_) | Self::Span(..))
+        matches!(self, Self::Piece(..) | Self::Pieces(_) | Self::Span(..) | Self::Room(_))
     }
 
     /// The key that lists and deletes it with its like, and its name in that list.
@@ -99,7 +108,13 @@ impl Key {
     pub fn is_read_at_boot(self) -> bool {
         matches!(
             self,
-            Self::Roster | Self::Filled | Self::Keepers | Self::Identities | Self::Copied | Self::Job(_)
+            Self::Roster
+                | Self::Filled
+                | Self::Keepers
+                | Self::Identities
+                | Self::Copied
+                | Self::Linked
+                | Self::Job(_)
         )
     }
 }
@@ -113,6 +128,7 @@ impl fmt::Display for Key {
             Self::Keepers => write!(f, "keepers"),
             Self::Identities => write!(f, "identities"),
             Self::Copied => write!(f, "copied"),
+            Self::Linked => write!(f, "linked"),
             Self::Pulse => write!(f, "pulse"),
             Self::Job(job) => write!(f, "{job}.job"),
             Self::File(job) => write!(f, "{job}.file"),
@@ -124,7 +140,7 @@ impl fmt::Display for Key {
             Self::Block(job, digest) => write!(f, "{}/{digest}", Self::Blocks(*job)),
             Self::Pieces(job) => write!(f, "{job}.pieces"),
             Self::Piece(job, digest) => write!(f, "{}/{digest}", Self::Pieces(*job)),
-            Self::Manifest(job) | Self::Span(job, ..) => Self::File(*job).fmt(f),
+            Self::Manifest(job) | Self::Span(job, ..) | Self::Room(job) => Self::File(*job).fmt(f),
         }
     }
 }
@@ -133,11 +149,19 @@ impl FromStr for Key {
     type Err = ();
 
     fn from_str(name: &str) -> Result<Self, ()> {
-        let own = [Self::Roster, Self::Filled, Self::Keepers, Self::Identities, Self::Copied, Self::Pulse];
+        let own = [
+            Self::Roster,
+            Self::Filled,
+            Self::Keepers,
+            Self::Identities,
+            Self::Copied,
+            Self::Linked,
+            Self::Pulse,
+        ];
         let of_a_job = [Self::Job, Self::File, Self::Plan, Self::Ledgers, Self::Age, Self::NextPlan];
         let job = name.split_once('.').and_then(|(job, _)| job.parse().ok());
-        let keys = job.map_or(own, |job| of_a_job.map(|key| key(job)));
-        keys.into_iter().find(|key| key.to_string() == name).ok_or(())
+        let mut keys = job.into_iter().flat_map(|job| of_a_job.map(|key| key(job))).chain(own);
+        keys.find(|key| key.to_string() == name).ok_or(())
     }
 }
 

@@ -3,14 +3,17 @@
 //! Two snapshots merge without the instance, so a stopped job is never parsed for the sake of its progress. Each
 //! trie stays with a solution as good as its author's, which is verified before the trie is used (rule 2).
 
-use crate::BlobId;
 use crate::base::disk_format::since;
 use crate::base::trie_bytes::TrieBytes;
-use search::tasks::Name;
+use crate::base::tuning::MOST_KEPT_OUTPUTS;
+use crate::{BlobId, Digest};
+use search::tasks::{Name, Output};
 use search::{Cost, Ledger, Solution, Trie, mix};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::cmp::Ordering;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub type NamedOutput = (Name, ByteBuf);
@@ -22,7 +25,7 @@ pub struct Snapshot {
     /// The results of release 0.3's tiles. They are read past, and their work is done again.
     #[serde(deserialize_with = "since::<10, _, _>")]
     results: Option<Vec<(u32, serde_bytes::ByteBuf)>>,
-    /// Of the tasks since this draft. Each peer keeps its own.
+    /// Of the tasks since this draft. While the job runs, each peer has its own.
     #[serde(deserialize_with = "since::<11, _, _>")]
     pub outputs: Vec<NamedOutput>,
 }
@@ -51,9 +54,7 @@ impl Snapshot {
             return;
         }
         self.plan = self.plan.max(other.plan);
-        if other.outputs.len() > self.outputs.len() {
-            self.outputs = other.outputs;
-        }
+        self.add_outputs(other.outputs);
         // Whoever has never opened the plan does not know its parts.
         if self.parts.is_empty() {
             self.parts = other.parts;
@@ -64,6 +65,35 @@ impl Snapshot {
             self.offer(index, best);
             self.add(index, &decode(&trie), cutoff);
         }
+    }
+
+    /// If not all fit, those with the least names stay, so that every peer ends with the same.
+    fn add_outputs(&mut self, outputs: Vec<NamedOutput>) {
+        let mut weights = BTreeMap::from_iter(self.outputs.iter().map(|(task, it)| (*task, weight(it))));
+        for (task, output) in outputs {
+            if let Entry::Vacant(entry) = weights.entry(task) {
+                entry.insert(weight(&output));
+                self.outputs.push((task, output));
+            }
+        }
+        let mut bytes = 0;
+        let overflows = |&(_, weight): &(Name, usize)| {
+            bytes += weight;
+            bytes > MOST_KEPT_OUTPUTS
+        };
+        if let Some((first, _)) = weights.into_iter().find(overflows) {
+            self.outputs.retain(|&(task, _)| task < first);
+        }
+    }
+
+    pub fn tasks(&self) -> impl Iterator<Item = Name> {
+        self.outputs.iter().map(|&(task, _)| task)
+    }
+
+    /// For a peer that has those outputs.
+    pub fn without_outputs_of(&self, tasks: &BTreeSet<Name>) -> Self {
+        let outputs = self.outputs.iter().filter(|(task, _)| !tasks.contains(task)).cloned().collect();
+        Self { plan: self.plan, parts: self.parts.clone(), results: None, outputs }
     }
 
     pub fn offer(&mut self, part: u32, solution: Arc<Solution>) {
@@ -109,8 +139,14 @@ impl Snapshot {
         let add = |sum: u64, (best, trie): &(Arc<Solution>, TrieBytes)| {
             mix(mix(sum ^ best.cost) ^ fingerprint(&decode(trie), 0))
         };
-        self.parts.iter().fold(mix(plan), add)
+        let tasks = self.tasks().map(|task| mix(Digest(task.to_bytes()).short())).fold(0, u64::wrapping_add);
+        self.parts.iter().fold(mix(plan ^ tasks), add)
     }
+}
+
+/// What an output counts for against [`MOST_KEPT_OUTPUTS`].
+pub fn weight(output: &[u8]) -> usize {
+    size_of::<(Name, Output, Name)>() + output.len()
 }
 
 fn decode(bytes: &[u8]) -> Trie {
@@ -223,6 +259,22 @@ mod tests {
         let other = snapshot(b"plan", 2, 9, &[(1, true, 1), (2, true, 500), (3, false, 1)]);
         assert_ne!(one.fingerprint(), other.fingerprint());
         assert_eq!(merged(one.clone(), &other).fingerprint(), merged(other, &one).fingerprint());
+    }
+
+    #[test]
+    fn outputs_tell_two_copies_apart_and_merge_by_name_within_their_room() {
+        for (bytes, kept) in [(10, 5), (10 << 20, 3)] {
+            let with = |kinds: &[&str]| {
+                let name = |kind| search::tasks::Task::new(kind, Vec::new()).name();
+                let outputs = kinds.iter().map(|kind| (name(kind), vec![0; bytes].into())).collect();
+                Snapshot { outputs, ..snapshot(b"draft", 200, 9, &[]) }
+            };
+            let (one, other) = (with(&["a", "b", "c"]), with(&["d", "c", "e"]));
+            assert_ne!(one.fingerprint(), other.fingerprint());
+            let (both, reversed) = (merged(one.clone(), &other), merged(other.clone(), &one));
+            assert_eq!((both.outputs.len(), both.fingerprint()), (kept, reversed.fingerprint()));
+            assert_eq!(other.without_outputs_of(&one.tasks().collect()).outputs.len(), 2);
+        }
     }
 
     #[test]

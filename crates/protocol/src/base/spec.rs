@@ -105,6 +105,13 @@ impl Spec {
         Self { ticket, options: JobOptions::default(), file: BlobId::of(&[]) }
     }
 
+    /// For the tombstone of a job whose own is lost. It has that job's id, as the first of a line does.
+    pub(crate) fn in_place_of(lost: JobId, founding: Founding) -> Self {
+        let mut spec = Self::blank(0);
+        (spec.ticket.founding, spec.options.lineage) = (founding, Some(Lineage { first: lost, number: 0 }));
+        spec
+    }
+
     /// A resumed job's leaves its limits out, so that two who resume at once make one job. If their limits differ,
     /// each peer applies those that it heard of first, and at worst the job stops at the tighter.
     pub fn id(&self) -> JobId {

@@ -105,6 +105,8 @@ in_beats! {
     broken_upload = 120;
     /// Its job goes after this long, by when no neighbour names it any more.
     broken_upload_kept = 300;
+    /// Between two questions about what is on the disk and on no list.
+    leftovers = 60;
 
     // ---- spread
 

@@ -116,8 +116,6 @@ pub const PIECES_IN_TRANSIT: (u32, usize) = (4 << 20, 16);
 pub const MOST_PIECES_SERVED: usize = 32;
 /// A new file takes what pieces it can from the last so many on its disk.
 pub const MOST_MANIFESTS: usize = 64;
-/// The bytes of a solution that is only on the disk. They are no solution of any problem.
-pub const STUB: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff stub";
 /// Bytes of old jobs' trees that a peer asks for at once, and how many trees until it has seen how large they are.
 pub const TREES_IN_FLIGHT: u64 = 8 << 20;
 pub const TREES_IN_FLIGHT_AT_FIRST: u64 = 8;
@@ -206,6 +204,8 @@ pub const MOST_UNNAMED_FORMERS: usize = 2 * LOST_KEPT_PER_SITE;
 pub const OUTSIDERS_AT_ONCE: usize = 128;
 /// Peers that wait for one job to be stored here. The rest ask again.
 pub const MOST_ASKERS: usize = 1024;
+/// A keeper remembers the ballots of so many prices of a running job. A poll that is further behind reads again.
+pub const OUTRUN_BALLOTS: usize = 32;
 /// A vote names a tree that is longer than about a packet, and leaves it out. Ten copies for each poll would fill a slow link.
 pub const LONGEST_TREE_IN_VOTES: usize = 1 << 10;
 /// A new job's first poll carries a file up to this long, which saves a round trip. Ten copies hold a slow link for 13 ms.

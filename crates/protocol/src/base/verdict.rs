@@ -1,11 +1,12 @@
 //! What clients are told of a job: its best whole solution, a lower bound, and how it ended. It only grows.
 
+use super::ballot::{Ballot, Price};
 use super::disk_format::since;
-use super::tuning::STUB;
 use crate::{Digest, PeerId};
 use search::{Cost, Instance, Solution, Unrounded};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,9 @@ pub struct Verdict {
     /// No solution costs less. If the job is verified, the checker has passed it (rule 13).
     #[serde(deserialize_with = "since::<10, _, _>")]
     pub bound: Option<Cost>,
+    /// Names the tree that is shown. A new find has none, and so displaces only a dearer tree.
+    #[serde(deserialize_with = "since::<13, _, _>")]
+    pub ballot: Option<Ballot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,19 +90,74 @@ pub struct Mark {
     /// The end's bound where that is the greater, as only one that release 0.2 stored can be, and otherwise 0.
     /// Only a stopped job has one. It travels in the verdict alone, so that nobody takes it for checked (rule 13).
     pub unchecked: Option<Cost>,
+    /// Without one, any tree of that price will do.
+    #[serde(deserialize_with = "since::<13, _, _>")]
+    pub ballot: Option<Ballot>,
 }
 
 impl Mark {
     /// Of a running job.
     pub fn of_cost(cost: Cost) -> Self {
-        Self { cost, unrounded: None, end: None, bound: None, unchecked: None }
+        Self { cost, unrounded: None, end: None, bound: None, unchecked: None, ballot: None }
     }
 
     pub fn without_bound(self) -> Self {
         Self { bound: None, ..self }
     }
 
-    /// Whether it has a solution that `other` has no match for.
+    pub fn without_ballot(self) -> Self {
+        Self { ballot: None, ..self }
+    }
+
+    /// Without all that travels in marks alone, so it changes only when the verdict itself must be sent again.
+    pub fn bare(self) -> Self {
+        Self { ballot: self.ballot.map(|ballot| Ballot::first(ballot.tree)), ..self.without_bound() }
+    }
+
+    pub fn price(self) -> Price {
+        self.unrounded.map_or(Price::Counted(self.cost), Price::Unrounded)
+    }
+
+    /// Whether no other tree of its price can be shown.
+    pub fn is_chosen(self) -> bool {
+        self.ballot.is_none_or(Ballot::is_chosen)
+    }
+
+    pub fn chosen(self) -> Self {
+        Self { ballot: self.ballot.map(Ballot::chosen), ..self }
+    }
+
+    pub fn has_tree_of(self, other: Self) -> bool {
+        self.ballot.map(|it| it.tree) == other.ballot.map(|it| it.tree)
+    }
+
+    /// Of the cheaper price.
+    fn joined_ballot(self, other: Self) -> Option<Ballot> {
+        let cheapest = [self, other].into_iter().filter(|it| it.price() <= self.price().min(other.price()));
+        cheapest.filter_map(|it| it.ballot).reduce(Ballot::join)
+    }
+
+    /// With all that it can take of that ballot without another tree.
+    pub fn with_ballot_of(self, other: Self) -> Self {
+        let joined = Self { ballot: self.joined_ballot(other), ..self };
+        if self.price() == other.price() && joined.has_tree_of(self) { joined } else { self }
+    }
+
+    /// Whether a peer at this mark needs more than `other` and the bound in it to come as far.
+    pub fn needs_verdict_of(self, other: Self) -> bool {
+        !self.with_ballot_of(other).covers(other.without_bound())
+    }
+
+    /// Whether it has a tree that a peer at `other` must take: a cheaper one, or the leader among equals.
+    pub fn has_better_tree_than(self, other: Self) -> bool {
+        self.is_cheaper_than(other) || self.wins_tie_with(other)
+    }
+
+    fn wins_tie_with(self, other: Self) -> bool {
+        let ballots = self.ballot.zip(other.ballot).filter(|_| self.price() == other.price());
+        ballots.is_some_and(|(mine, theirs)| mine.join(theirs).tree != theirs.tree)
+    }
+
     pub fn is_cheaper_than(self, other: Self) -> bool {
         self.cost < other.cost || self.unrounded.is_some_and(|cost| other.is_dearer_than(cost))
     }
@@ -132,7 +191,8 @@ impl Mark {
             |mine: Option<Cost>, theirs| mine.zip(theirs).is_none_or(|(mine, theirs)| mine >= theirs);
         let has_bounds = reaches(self.bound, other.bound)
             && reaches(self.unchecked.map(|own| own.max(self.bound.unwrap_or(0))), other.unchecked);
-        self.is_forgotten() || (!other.is_cheaper_than(self) && self.end >= other.end && has_bounds)
+        let has_trees = !other.is_cheaper_than(self) && self.joined_ballot(other) == self.ballot;
+        self.is_forgotten() || (has_trees && self.end >= other.end && has_bounds)
     }
 
     /// The least mark that covers both.
@@ -144,7 +204,7 @@ impl Mark {
             return if self.covers(other) { self } else { other };
         }
         let unrounded = self.unrounded.into_iter().chain(other.unrounded).min();
-        Self { unrounded, end, ..Self::of_cost(self.cost.min(other.cost)) }
+        Self { unrounded, end, ballot: self.joined_ballot(other), ..Self::of_cost(self.cost.min(other.cost)) }
             .with_bounds(self.bound.max(other.bound), self.unchecked.max(other.unchecked))
     }
 
@@ -168,7 +228,7 @@ impl Mark {
         self.end >= Some(EndKind::Infeasible)
     }
 
-    /// No other copy can improve on it. After rounding one always may, with a tree that the search passed over.
+    /// No other copy can be cheaper. After rounding one always may, with a tree that the search passed over.
     pub fn is_unbeatable(self) -> bool {
         self.is_final() && self.unrounded.is_none()
     }
@@ -178,8 +238,13 @@ impl Mark {
     }
 }
 
+/// The bytes of a solution that is only on the disk. Any bytes are some file's tree, so no user may know these. They never
+/// leave the process.
+static STUB: LazyLock<Vec<u8>> =
+    LazyLock::new(|| [0, 1].map(|half| RandomState::new().hash_one(half).to_le_bytes()).concat());
+
 pub fn abridge(solution: &mut Arc<Solution>) {
-    *solution = Arc::new(Solution { cost: solution.cost, bytes: STUB.into() });
+    *solution = Arc::new(Solution { cost: solution.cost, bytes: STUB.clone() });
 }
 
 /// Its solutions, for a peer that has no room for them. An abridged verdict is never shown, sent or stored.
@@ -194,7 +259,7 @@ impl Verdict {
 
     /// Of those that are here.
     pub fn bytes(&self) -> u64 {
-        self.solutions().filter(|it| it.bytes != STUB).map(|it| it.bytes.len() as u64).sum()
+        self.solutions().filter(|it| it.bytes != *STUB).map(|it| it.bytes.len() as u64).sum()
     }
 
     /// Leaves only their costs.
@@ -203,18 +268,21 @@ impl Verdict {
     }
 
     pub fn is_abridged(&self) -> bool {
-        self.solutions().any(|solution| solution.bytes == STUB)
+        self.solutions().any(|solution| solution.bytes == *STUB)
     }
 
-    /// Takes the solutions of a whole verdict in place of stubs of the same costs.
+    /// Takes the solutions of a whole verdict in place of their stubs.
     pub fn fill_from(&mut self, whole: &Self) {
+        let is_same = self.mark().has_tree_of(whole.mark());
         if let Some((stub, best)) = self.best.as_mut().zip(whole.best.as_ref())
-            && (&stub.bytes[..], stub.cost) == (STUB, best.cost)
+            && (&stub.bytes[..], stub.cost) == (&STUB[..], best.cost)
+            && (is_same || self.cheapest.is_some())
         {
             stub.clone_from(best);
         }
         if let Some(((cost, stub), (same, cheapest))) = self.cheapest.as_mut().zip(whole.cheapest.as_ref())
-            && (&stub.bytes[..], &*cost) == (STUB, same)
+            && (&stub.bytes[..], &*cost) == (&STUB[..], same)
+            && is_same
         {
             stub.clone_from(cheapest);
         }
@@ -235,7 +303,7 @@ impl Verdict {
         let cost = self.best.as_ref().map_or(Cost::MAX, |best| best.cost);
         let unrounded = self.cheapest.as_ref().map(|&(cost, _)| cost);
         let end = self.end.as_ref().map(|end| end.kind);
-        Mark { unrounded, end, ..Mark::of_cost(cost) }
+        Mark { unrounded, end, ballot: self.ballot, ..Mark::of_cost(cost) }
             .with_bounds(Some(self.lower_bound()), self.end.as_ref().map(|end| end.lower_bound))
     }
 
@@ -248,44 +316,67 @@ impl Verdict {
         self.bound = self.bound.max(bound.filter(|&bound| bound > 0));
     }
 
+    /// Nor does a ballot, if the tree here leads it.
+    pub fn take_ballot_of(&mut self, mark: Mark) {
+        self.ballot = self.mark().with_ballot_of(mark).ballot;
+    }
+
+    pub fn shown(&self) -> Option<&Arc<Solution>> {
+        self.cheapest.as_ref().map(|(_, solution)| solution).or(self.best.as_ref())
+    }
+
     /// Takes what it can verify. Without the instance that is no solution, and so no proof of one (rule 2),
     /// no stop that rests on one, nor that there is none.
     pub fn merge(&mut self, other: &Self, instance: Option<&dyn Instance>) {
         let price = |best: &Solution| instance?.cost_of(&best.bytes);
-        // A solution that has just been found is its own cheapest.
-        let offered = other.cheapest.as_ref().map(|(_, solution)| solution).or(other.best.as_ref());
-        if let Some(solution) = offered
-            && other.cheapest.as_ref().is_none_or(|&(cost, _)| self.mark().is_dearer_than(cost))
-            && let Some(cost) = instance.and_then(|instance| instance.unrounded_cost_of(&solution.bytes))
-            && price(solution) == Some(solution.cost)
-        {
-            self.offer_cheapest(cost, solution);
-        }
+        let is_valid = |best: &Solution| price(best) == Some(best.cost);
+        let unrounded = |tree: &Solution| instance?.unrounded_cost_of(&tree.bytes);
         let has_none = || instance.is_some_and(|instance| !instance.has_solution());
-        self.merge_if(other, |best| price(best) == Some(best.cost), has_none);
+        self.merge_if(other, unrounded, is_valid, has_none);
     }
 
     /// For a peer with no memory to read the file. The sender has verified the solution, and nothing here prunes with it.
     pub fn merge_unread(&mut self, other: &Self) {
-        if let Some((cost, solution)) = other.cheapest.as_ref().filter(|(_, it)| it.bytes != STUB) {
-            self.offer_cheapest(*cost, solution);
-        }
-        self.merge_if(other, |best| best.bytes != STUB, || true);
+        self.merge_if(other, |_| other.mark().unrounded, |best| best.bytes != *STUB, || true);
     }
 
-    fn offer_cheapest(&mut self, cost: Unrounded, solution: &Arc<Solution>) {
-        if self.mark().is_dearer_than(cost) {
-            self.cheapest = Some((cost, solution.clone()));
+    fn take_trees(
+        &mut self,
+        other: &Self,
+        unrounded: impl Fn(&Solution) -> Option<Unrounded>,
+        is_valid: impl Fn(&Solution) -> bool,
+    ) {
+        let (mine, theirs) = (self.mark(), other.mark());
+        let (wins_tie, mut has_won) = (theirs.wins_tie_with(mine), false);
+        let is_wanted = |cost| mine.is_dearer_than(cost) || (wins_tie && mine.unrounded == Some(cost));
+        // A solution that has just been found is its own cheapest.
+        if let Some(tree) = other.shown()
+            && theirs.unrounded.is_none_or(is_wanted)
+            && let Some(cost) = unrounded(tree).filter(|&cost| is_wanted(cost) && is_valid(tree))
+        {
+            (self.cheapest, has_won) = (Some((cost, tree.clone())), true);
         }
-    }
-
-    fn merge_if(&mut self, other: &Self, is_valid: impl Fn(&Solution) -> bool, has_none: impl Fn() -> bool) {
         if let Some(best) = &other.best
-            && best.cost < self.mark().cost
+            && (best.cost < mine.cost || (wins_tie && mine.unrounded.is_none()))
             && is_valid(best)
         {
-            self.best = Some(best.clone());
+            (self.best, has_won) = (Some(best.clone()), has_won || self.cheapest.is_none());
         }
+        if has_won {
+            let joined = mine.joined_ballot(theirs).filter(|_| self.mark().price() == theirs.price());
+            self.ballot = joined.or_else(|| self.shown().map(|tree| Ballot::of(tree)));
+        }
+        self.take_ballot_of(theirs);
+    }
+
+    fn merge_if(
+        &mut self,
+        other: &Self,
+        unrounded: impl Fn(&Solution) -> Option<Unrounded>,
+        is_valid: impl Fn(&Solution) -> bool,
+        has_none: impl Fn() -> bool,
+    ) {
+        self.take_trees(other, unrounded, is_valid);
         let (mine, theirs) = (self.mark(), other.mark());
         self.raise_bound(mine.bound.max(theirs.bound));
         let supported = match theirs.end {
@@ -302,7 +393,7 @@ impl Verdict {
             end.lower_bound = end.lower_bound.max(mine.unchecked.max(theirs.unchecked).unwrap_or(0));
         }
         if self.mark().is_forgotten() {
-            (self.best, self.cheapest) = (None, None);
+            (self.best, self.cheapest, self.ballot) = (None, None, None);
         }
     }
 }
@@ -355,7 +446,16 @@ mod tests {
             mine.merge(&theirs, None);
             assert_eq!(mine.end.is_some(), is_taken_alone);
             mine.merge(&theirs, Some(&tree));
-            assert_eq!(mine.mark(), theirs.mark());
+            assert_eq!(mine.mark().without_ballot(), theirs.mark());
         }
     }
+}
+
+#[test]
+fn no_known_bytes_pass_for_a_stub() {
+    let bytes = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff stub".to_vec();
+    let mut verdict = Verdict::of(Arc::new(Solution { cost: 1, bytes }));
+    assert!(!verdict.is_abridged());
+    verdict.abridge();
+    assert!(verdict.is_abridged());
 }

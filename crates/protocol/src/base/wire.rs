@@ -5,7 +5,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Raised once in each release. Peers of two releases refuse each other when they connect.
-pub const WIRE_VERSION: u8 = 13;
+pub const WIRE_VERSION: u8 = 14;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     codec::encode(&(WIRE_VERSION, value))

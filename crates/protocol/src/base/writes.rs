@@ -1,6 +1,6 @@
 //! The writes that the host has yet to confirm, and what they say of the disk.
 
-use crate::{Key, Time, Timing, WriteId};
+use crate::{JobId, Key, Time, Timing, WriteId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -75,6 +75,10 @@ impl Writes {
 
     pub fn is_pending(&self, key: Key) -> bool {
         self.pending().any(|pending| pending == key)
+    }
+
+    pub fn has_pending_of(&self, job: JobId) -> bool {
+        self.pending().any(|key| key.job() == Some(job))
     }
 
     pub fn has_refused(&self, key: Key) -> bool {

@@ -125,7 +125,7 @@ impl Peer {
                 self.debts.on_ledgers(from, job.id);
             }
             Body::Kept(_, ledgers) => stopped.on_ledgers(from, ledgers, job, files, out),
-            Body::WantKept(_) => stopped.on_asked(from, job, out),
+            Body::WantKept(_, held) => stopped.on_asked(from, held, job, out),
             Body::Verdict(_, mut verdict) => {
                 let is_trusted = verdict.end.is_some() && takes_ends_on_trust(overlay);
                 self.answers.screen(from, &mut verdict, job, out);

@@ -109,6 +109,7 @@ impl Peer {
                     job.on_read(key, read, out);
                 }
             }
+            Event::Orphans(orphans) => self.answers.on_orphans(orphans),
             Event::Looked(amiss) => looking::on_looked(jobs, amiss, out),
             Event::ReadBack(amiss) => looking::on_read_back(jobs, amiss, out),
             Event::Report(worker, report) => schedule.on_report(worker, report, jobs, overlay, out),
@@ -124,6 +125,7 @@ impl Peer {
                 }
             }
             Event::Joined(job, joined) => {
+                looking::on_joined(jobs, &joined, out);
                 if let Some(job) = jobs.wake(job) {
                     job.on_joined(joined, out);
                 }

@@ -161,7 +161,7 @@ impl Catalog {
         let is_trusted = takes_ends_on_trust(overlay) || job.fit.is_large();
         let is_ready =
             job.file.instance().is_some() || job.does_without_file() || (is_trusted && job.file.is_held());
-        if theirs.is_cheaper_than(mine) && !is_ready {
+        if theirs.has_better_tree_than(mine) && !is_ready {
             if !is_trusted {
                 job.file.need_instance(out);
             }
@@ -170,14 +170,14 @@ impl Catalog {
         }
         let entry = self.entries.entry(job.id).or_default();
         if !out.is_due(entry.next_ask) {
-        } else if theirs.is_cheaper_than(mine) && !self.copies.admit(job, out) {
+        } else if theirs.has_better_tree_than(mine) && !self.copies.admit(job, out) {
             out.timer(out.timing.moment());
         } else {
             job.hints.ended_at = None;
             entry.next_ask = out.now() + out.timing.moment();
             match job.fit.is_large() {
                 true => {
-                    job.take_bound_of(theirs);
+                    job.take_from_mark(theirs);
                     job.tree.fetch(theirs, from, out);
                 }
                 false => out.send(from, Body::WantVerdict(job.id)),
@@ -198,7 +198,8 @@ pub fn lacks(job: &Job, JobState { has_file, plan, kept, ended, .. }: JobState) 
 
     // If every copy of the file was lost before two sites had it, nobody can verify the verdict any more. The job then never ends here,
     // and so never takes up what others have kept of it.
-    let needs_file = |theirs: Mark| theirs.is_cheaper_than(mine) || theirs.end == Some(EndKind::Infeasible);
+    let needs_file =
+        |theirs: Mark| theirs.has_better_tree_than(mine) || theirs.end == Some(EndKind::Infeasible);
     let can_verify =
         |theirs: Mark| has_file || job.file.is_held() || job.was_stored_twice() || !needs_file(theirs);
     !mine.is_forgotten()

@@ -124,7 +124,7 @@ impl Files {
             [&mut self.downloads, &mut self.sideways]
                 .into_iter()
                 .for_each(|it| it.drop_piece(id, blob, number));
-            job.on_piece(number, whole);
+            job.on_piece(number, whole, out);
             return true;
         } else if blob == job.spec.file {
             job.file.receive(whole.clone());

@@ -83,6 +83,7 @@ impl Spread {
             self.stopped.on_offer(from, offer, job, &mut self.files, out);
         }
         if let Some(mark) = ended {
+            job.take_ballot_of(mark);
             if !job.verdict().mark().covers(mark) {
                 job.hints.ended_at = Some((from, mark));
             }

@@ -50,7 +50,9 @@ pub(super) fn exchange(job: &mut Job, overlay: &Overlay, out: &mut Outbox) -> bo
 
 fn ask(pull: &mut Pull, job: &Job, overlay: &Overlay, out: &mut Outbox) {
     let own = job.verdict().mark();
-    pull.sources.retain(|_, &mut (mark, heard)| !own.covers(mark) && out.since(heard) < out.timing.silence());
+    pull.sources.retain(|_, &mut (mark, heard)| {
+        own.needs_verdict_of(mark) && out.since(heard) < out.timing.silence()
+    });
     if pull.sources.is_empty() {
         (pull.source, pull.next_ask) = Default::default();
         return;
@@ -91,7 +93,7 @@ fn answer(pull: &mut Pull, job: &mut Job, out: &mut Outbox) {
     }
     let own = job.verdict().mark();
     for (to, (want, _)) in
-        askers.extract_if(.., |_, (want, _)| want.relayed.is_none_or(|(mark, _)| own.covers(mark)))
+        askers.extract_if(.., |_, (want, _)| want.relayed.is_none_or(|(mark, _)| !own.needs_verdict_of(mark)))
     {
         let patched = bases.patch(job.id, job.verdict(), &want.bases);
         let bytes = patched.patches.iter().map(Patch::bytes).sum::<usize>();

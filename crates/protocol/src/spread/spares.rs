@@ -17,11 +17,8 @@ pub fn two_suit(job: &Job, overlay: &Overlay) -> bool {
 
 /// The job's file, or a plan of it.
 pub fn two_can_fetch(job: &Job, blob: BlobId, overlay: &Overlay) -> bool {
-    let fetches = |memory| Fit::fetches(memory, blob);
-    match blob == job.spec.file {
-        true => gateways_with(fetches, overlay).len() > 1,
-        false => two_sites_have(|memory| fetches(memory) || job.fit.suits_peers_of(memory), overlay),
-    }
+    let opens = |memory| blob != job.spec.file && job.fit.suits_peers_of(memory);
+    two_sites_have(|memory| Fit::fetches(memory, blob) || opens(memory), overlay)
 }
 
 /// Two gateways of one site will do if there is no other.

@@ -10,7 +10,8 @@ use crate::base::message::{Body, KeptOffer};
 use crate::base::outbox::Outbox;
 use crate::base::snapshot::Snapshot;
 use crate::truth::Job;
-use crate::{JobId, PeerId, Time};
+use crate::{BlobId, JobId, PeerId, Time};
+use search::tasks::Name;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Only for jobs whose progress is in use.
@@ -22,8 +23,11 @@ struct Exchange {
     /// Neighbours that keep something else.
     sources: BTreeMap<PeerId, KeptOffer>,
     next_ask: Time,
-    askers: BTreeSet<PeerId>,
+    askers: BTreeMap<PeerId, Held>,
 }
+
+/// As in [`Body::WantKept`].
+type Held = Option<(BlobId, BTreeSet<Name>)>;
 
 impl Stopped {
     pub(super) fn on_offer(
@@ -46,11 +50,11 @@ impl Stopped {
         }
     }
 
-    pub fn on_asked(&mut self, by: PeerId, job: &mut Job, out: &mut Outbox) {
+    pub fn on_asked(&mut self, by: PeerId, held: Held, job: &mut Job, out: &mut Outbox) {
         if let Some(ledgers) = job.plans.ledgers() {
             out.send(by, Body::Kept(job.id, ledgers));
         } else if job.kept.offer().is_some() {
-            self.0.entry(job.id).or_default().askers.insert(by);
+            self.0.entry(job.id).or_default().askers.insert(by, held);
             job.kept.load(out);
         }
     }
@@ -94,16 +98,24 @@ impl Stopped {
             }
             return;
         }
-        let askers = std::mem::take(askers);
-        if let Some(held) = job.kept.progress().filter(|_| !askers.is_empty()) {
-            out.multicast(askers, Body::Kept(job.id, held.ledgers.clone()));
+        let (askers, own) = (std::mem::take(askers), job.kept.progress().map(|held| &held.ledgers));
+        if let Some(own) = own {
+            let mut by_tasks = BTreeMap::<_, Vec<_>>::new();
+            for (asker, held) in askers {
+                let tasks = held.filter(|(plan, _)| *plan == own.plan.id).unzip().1;
+                by_tasks.entry(tasks.unwrap_or_default()).or_default().push(asker);
+            }
+            for (tasks, askers) in by_tasks {
+                out.multicast(askers, Body::Kept(job.id, own.without_outputs_of(&tasks)));
+            }
         }
         if !sources.is_empty() && out.is_due(*next_ask) {
             *next_ask = out.now() + out.timing.stopped_ledgers_gap();
             let mut sources = Vec::from_iter(std::mem::take(sources));
             sources.sort_by_key(|&(peer, offer)| (offer, out.is_abroad(peer)));
             sources.dedup_by_key(|&mut (_, offer)| offer);
-            out.multicast(sources.into_iter().map(|(peer, _)| peer), Body::WantKept(job.id));
+            let held = own.map(|own| (own.plan.id, own.tasks().collect()));
+            out.multicast(sources.into_iter().map(|(peer, _)| peer), Body::WantKept(job.id, held));
         }
     }
 }

@@ -12,6 +12,10 @@ use std::sync::Arc;
 #[derive(Default)]
 pub struct Bases(VecDeque<(Digest, Arc<Solution>)>);
 
+fn trees(verdict: &mut Verdict) -> impl Iterator<Item = &mut Arc<Solution>> {
+    verdict.best.iter_mut().chain(verdict.cheapest.iter_mut().map(|(_, tree)| tree))
+}
+
 impl Bases {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -42,7 +46,8 @@ impl Bases {
         let patches =
             whole.solutions().map(|new| Patch::between(std::mem::replace(&mut old, &new.bytes), &new.bytes));
         let (patches, mut verdict) = (patches.collect(), whole.clone());
-        verdict.abridge();
+        trees(&mut verdict)
+            .for_each(|tree| *tree = Arc::new(Solution { cost: tree.cost, bytes: Vec::new() }));
         Patched { job, verdict, base, patches }
     }
 
@@ -50,7 +55,7 @@ impl Bases {
     pub fn apply(&mut self, Patched { mut verdict, base, patches, .. }: Patched) -> Option<Verdict> {
         let (mut old, mut patches) =
             (base.map_or(Some(&[][..]), |name| self.get(name))?, patches.into_iter());
-        for tree in verdict.best.iter_mut().chain(verdict.cheapest.iter_mut().map(|(_, tree)| tree)) {
+        for tree in trees(&mut verdict) {
             *tree = Arc::new(Solution { cost: tree.cost, bytes: patches.next()?.apply(old)? });
             old = &tree.bytes;
         }

@@ -115,7 +115,7 @@ impl Cache {
 
     fn keep_outputs(&mut self, job: &mut Job, out: &Outbox) {
         for (task, output) in std::mem::take(&mut job.hints.reusable) {
-            let bytes = self.outputs_share.of(job.id) + super::outputs::weight(&output) as u64;
+            let bytes = self.outputs_share.of(job.id) + crate::base::snapshot::weight(&output) as u64;
             if bytes <= MOST_KEPT_OUTPUTS as u64 && !self.outputs.contains_key(&task) {
                 self.outputs.insert(task, (job.id, output));
                 self.outputs_share.set(job.id, (bytes, Some(out.now())));

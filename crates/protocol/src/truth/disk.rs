@@ -6,6 +6,7 @@ use super::held_verdict::HeldVerdict;
 use super::kept::Kept;
 use super::plans::Plans;
 use super::upload::Upload;
+use crate::base::ballot::Ballot;
 use crate::base::disk_format::{last_since, since};
 use crate::base::message::KeptOffer;
 use crate::base::outbox::Outbox;
@@ -15,10 +16,11 @@ use crate::base::tuning::AGES_PER_LIMIT;
 use crate::base::verdict::{Mark, Verdict};
 use crate::{BlobId, Bytes, Effect, JobId, Key, Spec, Time};
 use rand::Rng;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::time::Duration;
 
 #[derive(Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct JobRecord {
     pub spec: Spec,
     pub verdict: Verdict,
@@ -33,6 +35,24 @@ pub struct JobRecord {
     /// A forgotten job's last verdict, until its heir has stored that, and whether it is unread.
     #[serde(deserialize_with = "since::<12, _, _>")]
     pub bequest: Option<(Verdict, bool)>,
+}
+
+impl Serialize for JobRecord {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, to)
+    }
+}
+
+/// Until format 13 a tree had no ballot. One that was acknowledged may have been shown, so it counts as chosen.
+impl<'de> Deserialize<'de> for JobRecord {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let mut record = Self::deserialize(from)?;
+        if record.verdict.ballot.is_none() {
+            let first = record.verdict.shown().map(|tree| Ballot::of(tree));
+            record.verdict.ballot = first.map(|first| if record.settled { first.chosen() } else { first });
+        }
+        Ok(record)
+    }
 }
 
 impl JobRecord {
@@ -111,6 +131,8 @@ pub struct Disk {
     record: Slot<RecordVersion>,
     /// A deletion is what empties a full disk, so it then goes ahead while the bequest waits in memory.
     pub(super) has_refused_bequest: bool,
+    /// It gets the file if this job is forgotten, since it may have the only other copies in memory.
+    pub(super) heir_without_file: Option<JobId>,
     /// In steps of the time limit.
     age: Slot<u128>,
     /// From the boot until the disk has said what age it holds.
@@ -326,7 +348,10 @@ impl Disk {
                 self.progress.delete(job, out);
             }
             if mark.is_forgotten() && !std::mem::replace(&mut self.deleted.file, true) {
-                out.emit(Effect::Delete(Key::File(job)));
+                out.emit(
+                    self.heir_without_file
+                        .map_or(Effect::Delete(Key::File(job)), |heir| Effect::Bequeath { job, heir }),
+                );
             }
         }
         if let (Some(size), Some(search)) = (self.progress.advance(out), plans.search_mut()) {

@@ -59,6 +59,12 @@ impl Fit {
         self.merge(Outgrown([Some(self.me), None]));
     }
 
+    /// It then runs not even a task of the job, though that needs no file.
+    pub fn has_outgrown_this_peer(&self) -> bool {
+        self.outgrown.0[0] == Some(self.me)
+            || self.outgrown.0[1].is_some_and(|(memory, _)| self.me.0 <= memory)
+    }
+
     /// Whether such a peer may work on the job.
     pub fn suits(&self, peer: Capacity) -> bool {
         self.suits_peers_of(peer.0) && self.outgrown.0[0] != Some(peer)

@@ -2,11 +2,14 @@
 //!
 //! Each piece is stored as it comes, so a transfer outlasts a restart of either end. One that is in another job's file here
 //! is not fetched. The host checks them all as it joins them, so none of this needs to be right.
+//!
+//! Pieces stay only while the disk has room for the rest and for the joined file. Otherwise they would keep it full for good.
 
 use crate::base::manifest::{Join, Manifest};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::PIECES_IN_TRANSIT;
-use crate::{BlobId, Bytes, Digest, Effect, JobId, Key, Time};
+use crate::{BlobId, Bytes, Digest, Effect, JobId, Key, Note, Time};
+use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -24,6 +27,7 @@ pub struct Gathering {
     lenders: BTreeSet<JobId>,
     not_before: Time,
     has_failed: bool,
+    was_cramped: bool,
 }
 
 /// Of the file.
@@ -43,6 +47,11 @@ impl End {
 enum Stage {
     /// An earlier boot may have left some.
     Listing,
+    /// The room is to be measured, once no piece is being written.
+    Unmeasured,
+    Measuring,
+    /// There was too little, so it has no pieces, and will begin again.
+    Cramped,
     Fetching,
     Joining,
 }
@@ -50,8 +59,9 @@ enum Stage {
 impl Gathering {
     pub(super) fn new(job: JobId, manifest: Arc<Manifest>, out: &mut Outbox) -> Self {
         out.read(Key::Pieces(job));
-        let (found, done, unwritten, lenders, not_before, has_failed) = Default::default();
-        Self { job, manifest, stage: Stage::Listing, found, done, unwritten, lenders, not_before, has_failed }
+        let (found, done, unwritten, lenders, not_before, has_failed, was_cramped) = Default::default();
+        let stage = Stage::Listing;
+        Self { job, manifest, stage, found, done, unwritten, lenders, not_before, has_failed, was_cramped }
     }
 
     pub(super) fn borrow_from(&mut self, lender: JobId, theirs: &Manifest) {
@@ -96,6 +106,7 @@ impl Gathering {
     pub(super) fn on_piece(&mut self, number: u32, bytes: Bytes) {
         if let Some(&(_, piece)) = self.manifest.pieces.get(number as usize)
             && self.lacks(piece)
+            && self.stage != Stage::Cramped
             && BlobId::of(&bytes) == piece
         {
             self.unwritten.insert(piece.digest, (bytes, false));
@@ -104,10 +115,34 @@ impl Gathering {
 
     pub(super) fn on_listed(&mut self, digests: &[u8]) {
         if self.stage == Stage::Listing {
-            self.stage = Stage::Fetching;
+            self.stage = Stage::Unmeasured;
             self.found.extend(
                 digests.as_chunks().0.iter().map(|&it| (Digest(it), Key::Piece(self.job, Digest(it)))),
             );
+        }
+    }
+
+    /// A disk that cannot tell is tried.
+    pub(super) fn on_measured(&mut self, free: Option<u64>, out: &mut Outbox) {
+        if self.stage != Stage::Measuring {
+            return;
+        }
+        let pieces = self.manifest.pieces.iter().map(|&(_, piece)| piece);
+        let missing = BTreeSet::from_iter(pieces.filter(|piece| !self.found.contains_key(&piece.digest)));
+        let needed: u64 = missing.iter().chain([&self.manifest.file]).map(|it| u64::from(it.length)).sum();
+        if free.is_none_or(|free| free >= needed) {
+            self.stage = Stage::Fetching;
+            return;
+        }
+        out.emit(Effect::Delete(Key::Pieces(self.job)));
+        self.found.retain(|_, place| !matches!(place, Key::Piece(..)));
+        (self.stage, self.done, self.unwritten) = (Stage::Cramped, 0, BTreeMap::new());
+        // Two files that fit only one at a time must not keep beginning together.
+        self.not_before = out.now() + out.timing.back_off().mul_f64(out.rng.random_range(1.0..3.0));
+        if !std::mem::replace(&mut self.was_cramped, true) {
+            let why =
+                format!("its file needs {} MiB free on this disk to be copied", needed.div_ceil(1 << 20));
+            out.note(Note::trouble(self.job, why));
         }
     }
 
@@ -117,7 +152,7 @@ impl Gathering {
             self.found.insert(piece, Key::Piece(self.job, piece));
         } else {
             self.unwritten.entry(piece).and_modify(|(_, is_being_written)| *is_being_written = false);
-            self.not_before = out.now() + out.timing.back_off();
+            (self.stage, self.not_before) = (Stage::Unmeasured, out.now() + out.timing.back_off());
         }
     }
 
@@ -125,20 +160,32 @@ impl Gathering {
     pub(super) fn on_failure(&mut self, damaged: &[Key], out: &Outbox) -> bool {
         let damaged = BTreeSet::from_iter(damaged);
         self.found.retain(|_, place| !damaged.contains(place));
-        (self.stage, self.done, self.not_before) = (Stage::Fetching, 0, out.now() + out.timing.back_off());
+        (self.stage, self.done, self.not_before) = (Stage::Unmeasured, 0, out.now() + out.timing.back_off());
         !std::mem::replace(&mut self.has_failed, true)
     }
 
     /// Whether the host has nothing of it to answer.
     pub(super) fn is_idle(&self) -> bool {
-        self.stage == Stage::Fetching
+        matches!(self.stage, Stage::Fetching | Stage::Unmeasured | Stage::Cramped)
             && self.unwritten.values().all(|(_, is_being_written)| !is_being_written)
     }
 
     pub(super) fn advance(&mut self, may_join: bool, out: &mut Outbox) {
-        if self.stage != Stage::Fetching || !out.is_due(self.not_before) {
-            return;
+        match self.stage {
+            Stage::Unmeasured if self.is_idle() => {
+                self.stage = Stage::Measuring;
+                out.read(Key::Room(self.job));
+            }
+            Stage::Cramped if out.is_due(self.not_before) => {
+                self.stage = Stage::Listing;
+                out.read(Key::Pieces(self.job));
+            }
+            Stage::Fetching if out.is_due(self.not_before) => self.store(may_join, out),
+            _ => {}
         }
+    }
+
+    fn store(&mut self, may_join: bool, out: &mut Outbox) {
         for (&piece, (bytes, is_being_written)) in &mut self.unwritten {
             if !std::mem::replace(is_being_written, true) {
                 out.write(Key::Piece(self.job, piece), bytes.clone());

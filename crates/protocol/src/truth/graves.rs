@@ -6,10 +6,11 @@
 
 use super::job::Remains;
 use super::{Job, JobRecord};
+use crate::base::ballot::Ballot;
 use crate::base::disk_format;
 use crate::base::message::Capacity;
 use crate::base::verdict::{EndKind, Mark, abridge};
-use crate::{BlobId, JobId};
+use crate::{BlobId, JobId, Spec, Ticket};
 use search::{Cost, Solution};
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -25,6 +26,7 @@ pub struct Graves {
 struct Grave {
     end: EndKind,
     best: Option<Arc<Solution>>,
+    ballot: Option<Box<Ballot>>,
     /// Every survey asks for these two.
     file: BlobId,
     is_file_checked: bool,
@@ -34,7 +36,8 @@ struct Grave {
 
 impl Grave {
     fn mark(&self) -> Mark {
-        Mark { end: Some(self.end), ..Mark::of_cost(self.best.as_ref().map_or(Cost::MAX, |best| best.cost)) }
+        let cost = self.best.as_ref().map_or(Cost::MAX, |best| best.cost);
+        Mark { end: Some(self.end), ballot: self.ballot.as_deref().copied(), ..Mark::of_cost(cost) }
     }
 
     fn remains(&self) -> Remains {
@@ -72,13 +75,23 @@ impl Graves {
         self.each.get(&job).map(|grave| grave.remains().record)
     }
 
+    /// A record begins with its ticket, so few are decoded.
+    pub fn specs_with(&self, ticket: &Ticket) -> impl Iterator<Item = Spec> {
+        let start = disk_format::encode(ticket);
+        self.each.values().filter(move |it| it.encoded.starts_with(&start)).map(|it| it.remains().record.spec)
+    }
+
+    pub fn specs_of(&self, file: BlobId) -> impl Iterator<Item = Spec> {
+        self.each.values().filter(move |it| it.file == file).map(|it| it.remains().record.spec)
+    }
+
     pub fn bury(&mut self, job: &Job, is_swept: bool) {
         let (mut remains, mark) = (job.remains(is_swept), job.verdict().mark());
         let (best, end) = (remains.record.verdict.best.take(), mark.end.expect("a settled job has ended"));
         let (file, is_file_checked) = (job.spec.file, remains.is_file_checked);
-        let grave =
-            Grave { end, best, file, is_file_checked, encoded: disk_format::encode(&remains)[..].into() };
-        debug_assert_eq!(grave.mark(), mark, "a mark that cannot be beaten has only a cost and an end");
+        let (ballot, encoded) = (mark.ballot.map(Box::new), disk_format::encode(&remains));
+        let grave = Grave { end, best, ballot, file, is_file_checked, encoded: encoded[..].into() };
+        debug_assert_eq!(grave.mark(), mark, "a mark that cannot be beaten has only a tree and an end");
         (self.me, self.proved) = (job.fit.capacity(), self.proved + usize::from(mark.is_proved()));
         self.each.insert(job.id, grave);
     }

@@ -64,6 +64,10 @@ impl HeldVerdict {
         self.verdict.raise_bound(bound);
     }
 
+    pub fn take_ballot_of(&mut self, mark: Mark) {
+        self.verdict.take_ballot_of(mark);
+    }
+
     pub fn merge(&mut self, other: &Verdict, basis: Basis) {
         let before = self.mark();
         match basis {
@@ -75,18 +79,18 @@ impl HeldVerdict {
         let is_theirs = |own: &Arc<Solution>| other.solutions().any(|theirs| Arc::ptr_eq(own, theirs));
         match basis {
             Basis::Verified => self.is_unread = self.is_unread && !self.solutions().all(is_theirs),
-            _ if !self.mark().is_cheaper_than(before) => {}
+            _ if !self.mark().has_better_tree_than(before) => {}
             Basis::Instance(instance) => self.read(instance),
             Basis::SendersWord | Basis::Nothing => self.is_unread = true,
         }
     }
 
-    /// Takes the solutions and the bound, and not the end, of a copy that is about the same file.
+    /// Takes the solutions and the bound, and not the end or the ballot, of a copy that is about the same file.
     pub fn take_findings(&mut self, other: &Self) {
         let theirs = other.mark();
         if theirs.is_cheaper_than(self.mark()) {
             self.is_unread |= other.is_unread;
-            self.verdict.merge_unread(&Verdict { end: None, ..other.verdict.clone() });
+            self.verdict.merge_unread(&Verdict { end: None, ballot: None, ..other.verdict.clone() });
         }
         self.raise_bound(theirs.bound);
     }
@@ -108,7 +112,8 @@ impl HeldVerdict {
 
     /// The same on another thread. Returns what to give it, unless that has been tried.
     pub fn begin_reading(&mut self) -> Option<Verdict> {
-        let is_new = self.reading.is_none_or(|(last, is_busy)| !is_busy && self.mark().is_cheaper_than(last));
+        let is_new =
+            self.reading.is_none_or(|(last, is_busy)| !is_busy && self.mark().has_better_tree_than(last));
         (self.is_unread && is_new && !self.is_abridged()).then(|| {
             self.reading = Some((self.mark(), true));
             Verdict { end: None, ..self.verdict.clone() }

@@ -10,7 +10,7 @@ use super::{Admission, Fit, Job, SavePoint};
 use crate::base::outbox::Outbox;
 use crate::base::tuning::MOST_JOBS;
 use crate::base::verdict::Mark;
-use crate::{Assignment, BlobId, Effect, JobId, JobOptions, Key, Lineage, Mib, Note, Spec};
+use crate::{Assignment, BlobId, Effect, JobId, JobOptions, Key, Lineage, Mib, Note, Spec, Ticket};
 use search::Failure;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -39,10 +39,6 @@ pub struct Jobs {
 }
 
 impl Jobs {
-    /// The record comes last, or a boot could take it for lost.
-    pub const BESIDE_THE_FILE: [fn(JobId) -> Key; 5] =
-        [Key::Age, Key::Ledgers, Key::Plan, Key::NextPlan, Key::Job];
-
     /// `None` for a [buried](super::graves) job too. Where that matters, ask for its [`mark`](Self::mark), or wake it.
     pub fn get(&self, job: JobId) -> Option<&Job> {
         self.all.get(&job).map(Box::as_ref)
@@ -96,6 +92,17 @@ impl Jobs {
         let proved = self.buried().filter(|(_, mark)| mark.is_proved());
         let below = proved.filter_map(|(job, _)| Some((job, self.graves.record(job)?.spec.options)));
         above.map(|job| (job.id, job.spec.options.clone())).chain(below)
+    }
+
+    /// Of all that were submitted with it, forgotten or not.
+    pub fn specs_with(&self, ticket: &Ticket) -> Vec<Spec> {
+        let above = self.all().filter(|job| job.spec.ticket == *ticket).map(|job| job.spec.clone());
+        above.chain(self.graves.specs_with(ticket)).filter(|spec| spec.options.lineage.is_none()).collect()
+    }
+
+    pub fn specs_of(&self, file: BlobId) -> impl Iterator<Item = Spec> {
+        let above = self.all().filter(move |job| job.spec.file == file).map(|job| job.spec.clone());
+        above.chain(self.graves.specs_of(file))
     }
 
     /// True once, after the disk has turned out to lack something that it should have had.
@@ -278,12 +285,12 @@ impl Jobs {
 
     /// Of an upload that broke off. It leaves no tombstone, so a retry makes the job anew.
     pub fn drop_abandoned(&mut self, id: JobId, out: &mut Outbox) {
-        if self.all.remove(&id).is_some_and(|job| job.fit.is_large()) {
-            out.emit(Effect::Delete(Key::Pieces(id)));
-        }
+        self.all.remove(&id);
         self.running.remove(&id);
         self.cache.remove(id);
-        Self::BESIDE_THE_FILE.into_iter().for_each(|key| out.emit(Effect::Delete(key(id))));
+        // The record comes last, or a boot could take it for lost.
+        let keys = [Key::Pieces, Key::Blocks, Key::Age, Key::Ledgers, Key::Plan, Key::NextPlan, Key::Job];
+        keys.into_iter().for_each(|key| out.emit(Effect::Delete(key(id))));
         out.emit(Effect::DiscardProof(id));
     }
 
@@ -310,6 +317,7 @@ impl Jobs {
         let is_direct = next == successor;
         let mut heir = next.and_then(|next| self.all.remove(&next));
         let job = self.all.get_mut(&id)?;
+        job.disk.heir_without_file = heir.as_ref().filter(|it| !it.file.is_surely_on_disk()).map(|it| it.id);
         let got_any =
             heir.as_mut().is_some_and(|heir| self.inheritances.hand_on(job, heir, is_direct, is_leaf, out));
         if !job.is_running() && !may_come_back {

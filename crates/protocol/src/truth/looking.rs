@@ -65,3 +65,13 @@ fn remembered(jobs: &Jobs) -> impl Iterator<Item = JobId> {
     let legacies = jobs.all().filter(|job| job.has_legacy()).map(|job| job.id);
     marks.filter(|(_, mark)| !mark.is_forgotten()).map(|(id, _)| id).chain(legacies)
 }
+
+/// A piece that another job's file has lent, and that is damaged, shows that that file is.
+pub fn on_joined(jobs: &mut Jobs, joined: &Result<crate::Joined, String>, out: &mut Outbox) {
+    let Ok(crate::Joined::Damaged(keys)) = joined else { return };
+    for &key in keys {
+        if let Key::Span(lender, ..) = key {
+            jobs.wake(lender).into_iter().for_each(|job| job.on_amiss(Key::File(lender), out));
+        }
+    }
+}

@@ -3,7 +3,7 @@
 //! It asks for them in the order in which they were first needed, so the oldest are kept. Losing one costs its task's time.
 //! Those for which there is no room here go to the [store](super::output_store).
 
-use crate::base::snapshot::NamedOutput;
+use crate::base::snapshot::{NamedOutput, weight};
 use crate::base::tuning::MOST_KEPT_OUTPUTS;
 use search::tasks::{Name, Output};
 use std::collections::BTreeMap;
@@ -65,10 +65,6 @@ impl Outputs {
     }
 }
 
-pub(super) fn weight(output: &Output) -> usize {
-    size_of::<(Name, Output, Name)>() + output.len()
-}
-
 fn named((task, output, _): &(Name, Output, Option<u32>)) -> NamedOutput {
     (*task, output.to_vec().into())
 }
@@ -91,7 +87,7 @@ fn so_does_a_draft_that_is_full_of_outputs_of_any_size() {
     use crate::base::snapshot::PlanOffer;
     for bytes in [0, 128, 16 << 10, MOST_KEPT_OUTPUTS - weight(&Output::default())] {
         let mut draft = super::Search::of_draft(PlanOffer::draft(crate::BlobId::of(&[]), None), [].into());
-        for kind in 0..=MOST_KEPT_OUTPUTS / weight(&vec![0; bytes].into()) {
+        for kind in 0..=MOST_KEPT_OUTPUTS / weight(&vec![0; bytes]) {
             let task = search::tasks::Task::new(&kind.to_string(), Vec::new()).name();
             draft.add_output(task, vec![0; bytes].into(), None);
         }

@@ -40,8 +40,8 @@ impl Upload {
 #[test]
 fn a_record_that_ends_before_it_is_read() {
     use crate::base::{codec::encode, disk_format::decode};
-    let fields =
-        (crate::Spec::blank(0), crate::base::verdict::Verdict::default(), false, None::<()>, None::<()>);
+    let empty_verdict = [None::<()>; 4];
+    let fields = (crate::Spec::blank(0), empty_verdict, false, None::<()>, None::<()>);
     let upload = |record: Vec<u8>| decode::<super::JobRecord>(&record).unwrap().upload;
     for format in [10u8, 11] {
         assert_eq!(upload(encode(&(format, &fields))), None);

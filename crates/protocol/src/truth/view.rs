@@ -35,6 +35,7 @@ pub fn job_view(job: &Job, shown: &Verdict, acknowledged: Acknowledged, out: &Ou
         status: end.map_or(unended, EndKind::status),
         best: shown.best.clone(),
         cheapest: shown.cheapest.as_ref().map(|(_, solution)| solution.clone()),
+        tree: shown.ballot.map(|ballot| ballot.tree),
         acknowledged,
         lower_bound: lower_bound.min(cost),
         is_bound_checked: shown.mark().is_final() || lower_bound.min(cost) <= shown.lower_bound(),

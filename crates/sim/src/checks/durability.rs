@@ -3,15 +3,19 @@
 use super::Promise::Durable;
 use super::promise::{Breach, Checked, require};
 use crate::clients::{Job, has_ended};
+use crate::workload::unrounded;
 use crate::world::World;
-use protocol::{BlobId, JobId, JobView, Key, Site, Status, Time, inspect};
+use protocol::{BlobId, Digest, JobId, JobView, Key, Site, Status, Time, inspect};
 use search::Cost;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// What the one that is shown costs, before any rounding, and its digest.
+type Tree = (Cost, Option<Digest>);
+
 #[derive(Default)]
 pub(crate) struct Durability {
-    /// Everything that any disk has ever held of each job: its site, its best cost, and how it ended.
-    copies: BTreeMap<JobId, BTreeSet<(Site, Cost, Option<u8>)>>,
+    /// Everything that any disk has ever held of each job: its site, its best cost, how it ended, and its tree.
+    copies: BTreeMap<JobId, BTreeSet<(Site, Cost, Option<u8>, Tree)>>,
     /// When each site last lost a disk that had the job with its file.
     lost: BTreeMap<(JobId, Site), Time>,
     /// The machines that have stored a job since their disks were last damaged.
@@ -26,7 +30,8 @@ impl Durability {
         if let Key::Job(job) | Key::File(job) = key
             && let Some(stored) = held(machine, job, world)
         {
-            let copy = (world.machines[machine].id.site, stored.cost, stored.end.map(strength));
+            let tree = (stored.unrounded.map_or(stored.cost, |cost| cost.0[3]), stored.tree);
+            let copy = (world.machines[machine].id.site, stored.cost, stored.end.map(strength), tree);
             self.copies.entry(job).or_default().insert(copy);
             self.holders.insert((job, machine));
             self.intact.insert((job, machine));
@@ -57,7 +62,11 @@ impl Durability {
         let end = has_ended(view.status).then(|| strength(view.status));
         let copies = self.copies.get(&view.job).into_iter().flatten();
         let forgotten = Some(strength(Status::Forgotten));
-        let enough = copies.filter(|copy| copy.2 == forgotten || (copy.1 <= cost && copy.2 >= end));
+        let price = view.cheapest.as_ref().map_or(cost, |tree| unrounded(tree.cost, &tree.bytes));
+        let shown = view.cheapest.as_ref().or(view.best.as_ref()).map(|tree| Digest::of(&tree.bytes));
+        let has_tree = |(theirs, tree): Tree| theirs < price || tree == shown;
+        let enough = copies
+            .filter(|copy| copy.2 == forgotten || (copy.1 <= cost && copy.2 >= end && has_tree(copy.3)));
         let sites: BTreeSet<Site> = enough.map(|copy| copy.0).collect();
         require(sites.len() >= sites_needed(world), Durable, || {
             format!("{:?} at {cost} was acknowledged, but is synced only at the sites {sites:?}", view.status)

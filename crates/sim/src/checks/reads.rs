@@ -8,7 +8,7 @@ use crate::clients::{Ask, Call, Job};
 use crate::workload::unrounded;
 use crate::world::World;
 use protocol::inspect::Stored;
-use protocol::{Acknowledged, JobView, Reply, Status, Time};
+use protocol::{Acknowledged, Digest, JobView, Reply, Status, Time};
 use search::Cost;
 use std::collections::BTreeMap;
 
@@ -17,6 +17,7 @@ struct Shown {
     cost: Cost,
     /// Of the tree that is shown, if the job is rounded.
     unrounded: Cost,
+    tree: Option<Digest>,
     bound: Cost,
     status: Status,
 }
@@ -69,6 +70,16 @@ impl Reads {
             })?;
             self.back_after_lost_disks += 1;
         }
+        // Equal trees have no order, so overlapping calls must agree too.
+        let rivals = self.shown.get(&call.job).into_iter().flatten().filter(|it| now.is_rival_of(&it.2));
+        for &(asked, given, other) in rivals.filter(|_| !lacks_quorum) {
+            let has_it = |stored: &Stored| stored.tree == other.tree && stored.is_chosen;
+            require(
+                self.lost_disks.may_have_forgotten(job, asked.min(call.sent_at), has_it),
+                NeverWorse,
+                || format!("{call:?} was shown {now:?}, and another {other:?} at {given:.3?}"),
+            )?;
+        }
         // Such an answer is not acknowledged. It must not go back itself, but binds no later one.
         // And one that has been forgotten within the limit is promised again once it is shown again.
         let has_it = |stored: &_| Shown::stored(stored).follows(&now);
@@ -90,7 +101,8 @@ impl Shown {
         let cost = view.best.as_ref().map_or(Cost::MAX, |best| best.cost);
         let shown = view.cheapest.as_ref();
         let unrounded = shown.map_or(Cost::MAX, |tree| unrounded(tree.cost, &tree.bytes));
-        Self { cost, unrounded, bound: view.lower_bound, status: view.status }
+        let tree = shown.or(view.best.as_ref()).map(|tree| Digest::of(&tree.bytes));
+        Self { cost, unrounded, tree, bound: view.lower_bound, status: view.status }
     }
 
     fn stored(stored: &Stored) -> Self {
@@ -98,9 +110,15 @@ impl Shown {
         Self {
             cost: stored.cost,
             unrounded,
+            tree: stored.tree,
             bound: stored.bound,
             status: stored.end.unwrap_or(Status::Running),
         }
+    }
+
+    fn is_rival_of(&self, other: &Self) -> bool {
+        let price = |it: &Self| (it.unrounded, (it.unrounded == Cost::MAX).then_some(it.cost));
+        price(self) == price(other) && self.tree != other.tree
     }
 
     fn keeps_bounds_of(&self, earlier: &Self) -> bool {

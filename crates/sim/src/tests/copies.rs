@@ -357,3 +357,16 @@ fn nor_does_a_peer_that_fetches_its_answer_bring_a_newer_one_in() {
     restart(&mut fleet, 1..2, Damage::None);
     assert!(cost(&mut fleet, 0) < shown);
 }
+
+#[test]
+fn a_file_that_fits_only_one_site_excuses_no_peer_of_another() {
+    let mut fleet = fleet(2, 1, FILE_BYTES);
+    submit(&mut fleet).unwrap();
+    fleet.wait(30.0);
+    let is_ready = |fleet: &Stage, machine| fleet.world.peer(machine).unwrap().readiness().is_ok();
+    for site in [4..6, 2..4] {
+        site.clone().for_each(|machine| fleet.world.machines[machine].memory = 2);
+        restart(&mut fleet, site.clone(), Damage::Wiped);
+        assert_eq!(site.clone().all(|machine| is_ready(&fleet, machine)), site.start == 4);
+    }
+}

@@ -51,6 +51,22 @@ impl Stage {
 }
 
 #[test]
+fn pieces_stay_on_no_disk_that_lacks_room_for_their_file() {
+    for fills_later in [false, true] {
+        let mut fleet = fleet(2, 1);
+        fleet.world.machines[1].disk.capacity = Some(FILE * 3 / 2).filter(|_| !fills_later);
+        let job = if fills_later { fleet.until_half_has_crossed() } else { fleet.submit(0, 0..1)[0] };
+        fleet.world.machines[1].disk.capacity = Some(FILE * 3 / 2);
+        fleet.wait(30.0);
+        assert_eq!((fleet.pieces_at(1).len(), fleet.intact_copies(job, 0)), (0, 1));
+        assert!(fleet.files_sent_abroad() < if fills_later { 1.1 } else { 0.01 });
+        fleet.world.machines[1].disk.capacity = None;
+        fleet.wait(15.0);
+        assert_eq!(fleet.intact_copies(job, 0), 2);
+    }
+}
+
+#[test]
 fn it_reaches_every_disk_and_only_the_memory_of_its_planner_and_deputy() {
     let mut fleet = fleet(3, 6);
     let job = fleet.submit(fleet.ranked[5], 0..1)[0];
@@ -178,4 +194,18 @@ fn it_leaves_its_site_over_two_links_at_once_and_waits_for_no_dead_site() {
     });
     // One link takes 2.85 s.
     assert!(seconds[0] < 2.0 && seconds[1] < 3.3, "{seconds:?}");
+}
+
+#[test]
+fn a_file_that_lends_a_damaged_piece_is_mended_at_once() {
+    let mut fleet = fleet(2, 1);
+    let first = fleet.submit(0, 0..1)[0];
+    fleet.wait(60.0);
+    let disk = &mut fleet.world.machines[1].disk;
+    let mut rotten = disk.get(Key::File(first)).unwrap().to_vec();
+    rotten[FILE / 4] ^= 1;
+    disk.set(Key::File(first), Some(rotten.into()));
+    let variant = fleet.submit(0, 1..2)[0];
+    fleet.wait(8.0);
+    assert_eq!([fleet.intact_copies(first, 0), fleet.intact_copies(variant, 1)], [2, 2]);
 }

@@ -94,11 +94,18 @@ fn progress_outlives_a_blackout_and_the_wiping_of_every_peer_and_then_costs_noth
 #[test]
 fn a_peer_that_is_wiped_as_its_job_stops_takes_only_its_own_last_work_with_it() {
     let mut most = 0;
-    for tenths in 0..10 {
+    for (tenths, awaits_reply) in (0..10).flat_map(|tenths| [(tenths, true), (tenths, false)]) {
         let (mut fleet, job) = searching(1);
         fleet.wait(f64::from(tenths) / 10.0);
-        fleet.shown(0, Request::Cancel { job });
         let machine = fleet.ranked[0];
+        if awaits_reply {
+            fleet.shown(0, Request::Cancel { job });
+        } else {
+            fleet.world.tell(machine, protocol::Event::Request(0, Request::Cancel { job }));
+            while fleet.world.peer(fleet.ranked[1]).unwrap().mark(job).unwrap().end.is_none() {
+                fleet.step();
+            }
+        }
         fleet.world.crash(machine, Damage::Wiped);
         fleet.world.machines[machine].join.clone_from(&fleet.ranked);
         fleet.world.boot(machine);

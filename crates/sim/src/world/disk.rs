@@ -2,9 +2,9 @@
 
 use crate::dice::Dice;
 use protocol::{
-    BlobId, Bytes, Digest, Event, Expected, Join, Joined, Key, Manifest, Time, WriteId, is_intact,
+    BlobId, Bytes, Digest, Event, Expected, JobId, Join, Joined, Key, Manifest, Time, WriteId, is_intact,
 };
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 /// How many writes a disk can be rolled back by.
@@ -18,6 +18,7 @@ pub(crate) enum Operation {
     Join(Join),
     Read,
     Delete,
+    Bequeath(JobId),
 }
 
 pub(super) fn is_synced(event: &Event) -> bool {
@@ -48,6 +49,8 @@ pub(crate) struct Disk {
     pub full_until: Time,
     /// Set if it is nearly full: the longest record that still fits.
     pub room: Option<usize>,
+    /// Set if it is small: the most that it holds in all.
+    pub capacity: Option<usize>,
     pub unreadable_until: Time,
     /// Of its reads and writes. A write that fails may still have happened.
     pub failing_percent: u32,
@@ -84,6 +87,11 @@ impl Disk {
             self.get(key).is_some_and(|it| blob.map_or_else(|| is_intact(it), |blob| blob == BlobId::of(it)))
         };
         expected.iter().filter(|it| now < self.unreadable_until || !is_sound(it)).map(|it| it.0).collect()
+    }
+
+    pub fn orphans(&self) -> Vec<JobId> {
+        let jobs = BTreeSet::from_iter(self.synced.keys().filter_map(|key| key.job()));
+        jobs.into_iter().filter(|&job| self.get(Key::Job(job)).is_none_or(|it| !is_intact(it))).collect()
     }
 
     pub fn bytes(&self) -> usize {
@@ -123,7 +131,7 @@ impl Disk {
             Operation::Write(id, _) => (Event::Written(id, Err(FAILURE.into())), dice.percent(50)),
             Operation::Join(Join { job, .. }) => (Event::Joined(job, Err(FAILURE.into())), dice.percent(50)),
             Operation::Read => (Event::Read(key, Err(FAILURE.into())), false),
-            Operation::Delete => return None,
+            Operation::Delete | Operation::Bequeath(_) => return None,
         };
         if !lands {
             queue.pop_front();
@@ -156,6 +164,13 @@ impl Disk {
                 Vec::from_iter(self.blocks(key)).into_iter().for_each(|(block, _)| self.replace(block, None));
                 None
             }
+            Operation::Bequeath(heir) => {
+                if self.get(Key::File(heir)).is_none() {
+                    self.replace(Key::File(heir), self.get(key).cloned());
+                }
+                self.replace(key, None);
+                None
+            }
             Operation::Delete => {
                 self.replace(key, None);
                 None
@@ -164,12 +179,17 @@ impl Disk {
     }
 
     fn lacks_room(&self, bytes: &[u8], now: Time) -> bool {
-        now < self.full_until || self.room.is_some_and(|room| bytes.len() > room)
+        now < self.full_until || self.room.is_some_and(|room| bytes.len() > room) || bytes.len() > self.free()
+    }
+
+    fn free(&self) -> usize {
+        self.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(self.bytes()))
     }
 
     fn read(&self, key: Key) -> Option<Bytes> {
         match key {
             _ if key.is_folder() => Some(self.blocks(key).flat_map(|(_, digest)| digest.0).collect()),
+            Key::Room(_) => Some((self.free() as u64).to_le_bytes().into()),
             Key::Manifest(job) => Some(Manifest::of_bytes(self.get(Key::File(job))?).encode()),
             Key::Span(job, offset, length) => {
                 Some(self.get(Key::File(job))?.get(offset as usize..)?.get(..length as usize)?.into())

@@ -61,6 +61,10 @@ impl World {
         self.sightings.push((index, Sighting::Booted));
         self.carry_out_effects(index);
         self.tell_of_deaths(index);
+        let orphans = self.machines[index].disk.orphans();
+        if !orphans.is_empty() {
+            self.tell(index, Event::Orphans(orphans));
+        }
     }
 
     pub fn crash(&mut self, index: usize, damage: Damage) {
@@ -232,6 +236,9 @@ impl World {
                         LOOK + disk.delay * expected.len() as u32,
                     );
                     self.schedule(machine, time * self.machines[machine].slowdown, Input::Event(event));
+                }
+                Effect::Bequeath { job, heir } => {
+                    self.use_disk(machine, Key::File(job), Operation::Bequeath(heir))
                 }
                 Effect::Delete(key) => self.use_disk(machine, key, Operation::Delete),
                 Effect::DiscardProof(_) | Effect::Free(_) => {}

@@ -23,6 +23,7 @@ pub fn running_job() -> protocol::JobView {
         status: protocol::Status::Running,
         best: None,
         cheapest: None,
+        tree: None,
         acknowledged: protocol::Acknowledged::ByQuorum,
         lower_bound: 5,
         is_bound_checked: true,

@@ -5,7 +5,7 @@ use crate::turns::Turns;
 use api::Serial;
 use bytes::Bytes;
 use maps::plan::Detail;
-use protocol::{JobId, JobView, Status};
+use protocol::{Digest, JobId, JobView, Status};
 use search::Cost;
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -13,12 +13,11 @@ use std::sync::Mutex;
 pub type Key = (JobId, Format, Detail);
 
 /// The status, the best cost, the tree that is shown and the lower bound.
-pub type Version = (Status, Option<Cost>, Option<blake3::Hash>, Cost);
+pub type Version = (Status, Option<Cost>, Option<Digest>, Cost);
 
-/// Where costs were rounded, the tree that is shown may get better while the best cost stays.
+/// The tree that is shown may change while the best cost stays: after rounding, or after a recovery.
 pub fn version(view: &JobView) -> Version {
-    let shown = view.cheapest.as_ref().map(|tree| blake3::hash(&tree.bytes));
-    (view.status, view.best.as_ref().map(|best| best.cost), shown, view.lower_bound)
+    (view.status, view.best.as_ref().map(|best| best.cost), view.tree, view.lower_bound)
 }
 
 pub struct Plans {
@@ -42,10 +41,7 @@ fn a_plan_is_written_again_for_a_higher_bound() {
 }
 
 #[test]
-fn a_plan_is_written_again_for_a_tree_that_is_cheaper_only_in_the_files_own_numbers() {
-    let tree = |edge| Some(search::Solution { cost: 7, bytes: vec![edge] }.into());
-    let showing = |edge| {
-        version(&JobView { best: tree(1), cheapest: tree(edge), ..crate::http::watched::running_job() })
-    };
+fn a_plan_is_written_again_for_another_tree_of_the_same_cost() {
+    let showing = |name| version(&JobView { tree: Some(Digest([name; 16])), ..super::running_job() });
     assert!(showing(1) == showing(1) && showing(1) != showing(2));
 }

@@ -10,6 +10,7 @@
 
 mod keeper;
 mod properties;
+mod ties;
 mod uploads;
 
 use super::disks::Disks;
@@ -18,15 +19,16 @@ use super::handover::Handover;
 use super::outsiders::Heard;
 use super::pages::page;
 use super::poll::Poll;
+use crate::base::ballot::Ballot;
 use crate::base::epoch::Epoch;
 use crate::base::epochs::Epochs;
 use crate::base::job_set::JobSet;
 use crate::base::message::{Echo, Flooring, Former, Marks, Past, Vote, VotersFile};
 use crate::base::verdict::Verdict;
 use crate::{Digest, Founding, Identity, JobId, PeerId, Process, Site};
-use search::Problem;
 use search::flaws::{self, Flaw};
 use search::synthetic::Synthetic;
+use search::{Problem, Solution};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -156,6 +158,11 @@ fn process(machine: usize, site: Site) -> Process {
     }
 }
 
+/// How a tree comes to be chosen is checked in [`ties`].
+fn chosen(tree: Solution) -> Verdict {
+    Verdict { ballot: Some(Ballot::of(&tree).chosen()), ..Verdict::of(tree.into()) }
+}
+
 impl Fleet {
     /// The first `keepers` of the machines found it. There are no faults and no changes.
     fn new(sites: &[Site], keepers: usize) -> Self {
@@ -172,7 +179,7 @@ impl Fleet {
             small: Vec::new(),
             has_rosters: false,
             flaw: None,
-            solved: Verdict::of(Synthetic::new(1, 0).first_solution().into()),
+            solved: chosen(Synthetic::new(1, 0).first_solution()),
         }
     }
 
@@ -346,6 +353,7 @@ impl Fleet {
             acknowledged: None,
             was_stored_twice: false,
             ahead: None,
+            outrun: None,
             elapsed: Default::default(),
             stored: Some(held.mark()),
             verdict: Some(held).filter(|held| !poll.value().mark().covers(held.mark())),

@@ -1,5 +1,6 @@
 //! Questions to the keepers, and changes of who they are.
 
+use crate::base::ballot::{Ballot, Price};
 use crate::base::disk_format::since;
 use crate::base::epochs::Epochs;
 use crate::base::read_backs::Occasion;
@@ -68,6 +69,8 @@ pub struct Vote {
     pub verdict: Option<Verdict>,
     /// What the voter has synced to its disk, along with the job's file unless that `was_stored_twice`.
     pub stored: Option<Mark>,
+    /// Set if that is cheaper than the tree that the asker would choose.
+    pub outrun: Option<Outrun>,
     pub file: VotersFile,
     /// As in a summary.
     pub acknowledged: Option<Mark>,
@@ -78,6 +81,9 @@ pub struct Vote {
     /// As in a [`Keep`].
     pub elapsed: Duration,
 }
+
+/// The asker's price, and all that the voter has seen of its ballot, unless it cannot tell.
+pub type Outrun = (Price, Option<Ballot>);
 
 /// What a voter has of the job's file, beside its stored verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -147,7 +153,8 @@ pub struct Former {
     pub is_doubted: bool,
     /// The jobs whose records were damaged.
     pub lost: BTreeSet<JobId>,
-    /// The disk has shown no sign of being a copy, so any doubt is for damage alone.
+    /// The disk has shown no sign of being a copy, so any doubt is for damage alone. One that is neither this nor doubted
+    /// may be a copy, and is doubted only while some keeper is unheard.
     #[serde(deserialize_with = "since::<12, _, _>")]
     pub is_original: bool,
 }

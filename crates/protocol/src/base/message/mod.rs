@@ -22,8 +22,10 @@ use crate::base::snapshot::Snapshot;
 use crate::base::verdict::{Mark, Verdict};
 use crate::{BlobId, Identity, JobId, Lane, PeerId, Topic};
 use search::Solution;
+use search::tasks::Name;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -66,7 +68,8 @@ pub enum Body {
     Gossip(Vec<JobGossip>),
     /// A stopped job's ledgers.
     Kept(JobId, Snapshot),
-    WantKept(JobId),
+    /// With the plan that the asker keeps, and the tasks whose outputs it has for that.
+    WantKept(JobId, Option<(BlobId, BTreeSet<Name>)>),
 
     // The register.
     Verdict(JobId, Verdict),
@@ -128,7 +131,7 @@ impl Body {
             Self::WantPatch(WantPatch { job, .. }) => Some(*job),
             Self::Patched(patched) => Some(patched.job),
             Self::Solution(id, _) | Self::WantSolution(id) => Some(id.job),
-            Self::Kept(job, _) | Self::WantKept(job) => Some(*job),
+            Self::Kept(job, _) | Self::WantKept(job, _) => Some(*job),
             Self::Verdict(job, _)
             | Self::WantVerdict(job)
             | Self::WantTree(job, _)

@@ -356,7 +356,7 @@ impl Pool {
         let has_rival = job.hints.restrictions.alone && jobs.running().any(|other| other.id != job.id);
         let is_barred = has_rival || self.workers.any(|slot| slot.bars(job));
         let rests = job.hints.restrictions.resting && !self.exchange.dispatches.contains_key(&job.id);
-        is_presolved(job) && !is_barred && !rests && !self.is_leaving
+        is_presolved(job) && !is_barred && !rests && !self.is_leaving && !job.fit.has_outgrown_this_peer()
     }
 
     /// The whole threads that the job's weight is due here, if searches have them.

@@ -5,7 +5,7 @@
 //!
 //! A neighbour that is new, or back from a silence, may hold anything, so all is due at once. Later news has a few seconds
 //! to arrive, since a busy fleet always has some. A leaf owes no progress. Nor does a peer owe what it has no memory for,
-//! as long as two others have: they are gateways, and owe it to each other.
+//! as long as two sites have: their gateways hold it, and owe it to each other.
 
 use super::passes::Outcome;
 use super::readiness::NotReady;
@@ -98,7 +98,7 @@ impl Debts {
             let has_plan = job.plans.held().is_some_and(|held| held.id == outcome.reach[&job.id].plan.id);
             if is_wanted && has_plan && !self.asked.contains_key(&job.id) {
                 self.asked.insert(job.id, out.now());
-                out.send(from, Body::WantKept(job.id));
+                out.send(from, Body::WantKept(job.id, None));
             }
         }
         account.owed = Some(outcome);

@@ -28,17 +28,31 @@ impl Job {
 
     /// This peer then tells no other of it, or those that have dropped it would hear of it again.
     pub fn has_broken_off(&self, out: &Outbox) -> bool {
-        self.abandoned_for(out) > out.timing.broken_upload()
+        self.abandoned_for(out) > out.timing.broken_upload() || self.disowned.is_some()
     }
 
-    /// Its file is not here, no vote or list of this peer's can have rested on it, and no search of it is saved.
+    /// Whether its file has reached no second site, and nobody has wanted it for long. No vote can rest on it.
+    pub fn is_stranded(&self, out: &Outbox) -> bool {
+        let is_here_alone = self.upload == Upload::AtOneSite
+            && self.disk.upload() < Some(Upload::Abroad)
+            && self.file.is_held()
+            && self.spec.options.lineage.is_none();
+        (is_here_alone || self.has_never_had_file())
+            && out.since(self.last_wanted) > out.timing.broken_upload()
+    }
+
+    /// It then needs no quorum's word to be dropped.
     pub(super) fn awaits_upload(&self) -> bool {
+        self.has_never_had_file() && self.disk.progress.stored().is_none()
+    }
+
+    /// Its file is not here, and no vote or list of this peer's can have rested on it.
+    fn has_never_had_file(&self) -> bool {
         let has_file = self.file.is_held() || self.file.may_be_on_disk();
         let may_be_listed =
             self.has_lost_file() || self.is_handed_over || self.has_crossed() || self.was_stored_twice();
         !(has_file
             || may_be_listed
-            || self.disk.progress.stored().is_some()
             || self.verdict.mark().is_forgotten()
             || self.spec.options.lineage.is_some())
     }
@@ -103,6 +117,7 @@ impl Job {
     }
 
     pub(super) fn follow_upload(&mut self, out: &Outbox) {
+        self.disowned = self.disowned.filter(|_| self.is_stranded(out));
         if !self.awaits_upload() {
             self.last_sign = out.now();
         }

@@ -59,6 +59,10 @@ pub struct Job {
     elsewhere: Elsewhere,
     /// When its file was last here or on offer, if it awaits its upload.
     last_sign: Time,
+    /// When a client last waited for it, or a piece of its file came or went.
+    pub last_wanted: Time,
+    /// Since when it has been [stranded](Self::is_stranded), and a quorum has known of no such job.
+    pub disowned: Option<Time>,
     /// Other keepers have listed it, and this one must in their place.
     is_handed_over: bool,
     /// When the disk was last seen to have the file.
@@ -108,6 +112,8 @@ impl Job {
             upload: Upload::default(),
             elsewhere: Elsewhere::default(),
             last_sign: now,
+            last_wanted: now,
+            disowned: None,
             is_handed_over: false,
             seen: Time::ZERO,
             doubts_progress: false,
@@ -143,6 +149,7 @@ impl Job {
             && self.file.is_held()
             && self.fit.suits_this_peer()
             && !self.hints.restrictions.resting
+            && self.disowned.is_none()
     }
 
     /// Whether it has its share of the memory for work. What the others hold is let go when memory is tight.
@@ -228,6 +235,8 @@ impl Job {
     pub fn advance(&mut self, is_leaf: bool, out: &mut Outbox) -> bool {
         self.report_refusals(out);
         self.conclude_if_proved(out);
+        // Word of the choice may have come before the tree.
+        self.acknowledged.greatest().into_iter().for_each(|mark| self.take_ballot_of(mark));
         // No gateway may have parsed the file.
         if self.fit.is_large() && self.is_running() && self.search().is_none() && self.is_within_gap() {
             self.end(EndKind::Stopped, None, out);

@@ -28,7 +28,8 @@ impl Job {
         self.pieces.manifest.is_some()
     }
 
-    pub fn on_piece(&mut self, number: u32, bytes: Bytes) {
+    pub fn on_piece(&mut self, number: u32, bytes: Bytes, out: &Outbox) {
+        self.last_wanted = out.now();
         match &mut self.pieces.gathering {
             Some(gathering) => gathering.on_piece(number, bytes),
             None => _ = Manifest::decode(&bytes).map(|manifest| self.on_manifest(manifest)),
@@ -63,6 +64,7 @@ impl Job {
         if index / CHUNKS_PER_PIECE == MANIFEST_PIECE {
             return Some(manifest.encode().to_vec());
         }
+        self.last_wanted = out.now();
         let &(offset, piece) = manifest.pieces.get((index / CHUNKS_PER_PIECE) as usize)?;
         let Pieces { gathering, served, .. } = &mut self.pieces;
         let bytes = match self.file.bytes() {
@@ -97,6 +99,9 @@ impl Job {
                 .gathering
                 .iter_mut()
                 .for_each(|it| it.on_listed(bytes.as_deref().unwrap_or_default()));
+        } else if let Key::Room(_) = key {
+            let free = bytes.and_then(|bytes| bytes.first_chunk().copied()).map(u64::from_le_bytes);
+            self.pieces.gathering.iter_mut().for_each(|it| it.on_measured(free, out));
         } else if !self.pieces.served.on_read(key, bytes, out) && matches!(key, Key::Span(..)) {
             self.file.doubt(self.id, out);
         }

@@ -198,7 +198,8 @@ impl Job {
 
     /// Whether its record has all that it could take from a predecessor with this mark.
     pub(in crate::truth) fn has_stored_findings(&self, theirs: Mark) -> bool {
-        let findings = Mark { end: theirs.end.filter(|_| theirs.is_proved()), unchecked: None, ..theirs };
+        let end = theirs.end.filter(|_| theirs.is_proved());
+        let findings = Mark { end, unchecked: None, ballot: None, ..theirs };
         self.disk.mark().is_some_and(|stored| stored.covers(findings) || stored.is_unbeatable())
     }
 

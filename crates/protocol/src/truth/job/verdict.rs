@@ -33,7 +33,7 @@ impl Job {
     /// Whether the verdict is final and acknowledged. Then it can be shown without asking anyone.
     pub fn is_settled(&self) -> bool {
         let mark = self.verdict.mark();
-        mark.is_unbeatable() && self.acknowledged.is_exactly(mark)
+        mark.is_unbeatable() && mark.is_chosen() && self.acknowledged.is_exactly(mark)
     }
 
     /// Every peer hears and stores that, so the end can be shown whatever becomes of the file's copies.
@@ -192,14 +192,28 @@ impl Job {
     /// The parts' solutions are flooded anyway, so a keeper can usually build the value that it is asked to store.
     /// A large job's is sooner fetched.
     pub fn assemble_if_short_of(&mut self, mark: Mark, out: &mut Outbox) {
-        self.take_bound_of(mark);
         if mark.cost < self.verdict.mark().cost && !self.fit.is_large() {
             self.assemble_best(out);
         }
+        self.take_from_mark(mark);
     }
 
-    pub fn take_bound_of(&mut self, mark: Mark) {
+    /// All that needs no tree.
+    pub fn take_from_mark(&mut self, mark: Mark) {
         self.verdict.raise_bound(mark.bound);
+        self.take_ballot_of(mark);
+    }
+
+    pub fn take_ballot_of(&mut self, mark: Mark) {
+        self.verdict.take_ballot_of(mark);
+    }
+
+    /// A poll here may take a tree to a later round just after a rival has displaced it.
+    pub fn keep_up_with(&mut self, polled: &Verdict, out: &mut Outbox) {
+        self.take_ballot_of(polled.mark());
+        if polled.mark().has_better_tree_than(self.verdict.mark()) {
+            self.merge_on_trust(polled, out);
+        }
     }
 
     /// Brings it up to date for a client. Once the job has ended, what this peer alone has heard is left out.
@@ -231,7 +245,7 @@ impl Job {
             self.read_trees(out);
         }
         if theirs.is_final() {
-            self.merge(left, out);
+            self.merge(&Verdict { ballot: None, ..Verdict::clone(left) }, out);
         }
     }
 
