@@ -1,6 +1,7 @@
 //! An area's task while it is under way. The planner never waits for one, so its own thread's share of them runs beside it.
 
 use crate::codec::decode;
+use crate::solver::Solver;
 use crate::task::{self, Solved, run_task};
 use crate::tuning::{LONGEST_PAUSE, TIME_TO_BE_TAKEN};
 use search::tasks::{Batch, Board, Task};
@@ -15,6 +16,8 @@ pub struct Attempt {
     task: Task,
     pub posted: Instant,
     hand: Option<Hand>,
+    /// That of a hand which has paused, so that no other job's takes its room.
+    held: Option<Arc<Solver>>,
 }
 
 /// A thread that runs it for the planner.
@@ -37,7 +40,14 @@ impl Drop for Hand {
 
 impl Attempt {
     pub fn post(task: Task, board: Arc<Board>) -> Self {
-        Self { batch: board.post(vec![task.clone()]), board, task, posted: Instant::now(), hand: None }
+        Self {
+            batch: board.post(vec![task.clone()]),
+            board,
+            task,
+            posted: Instant::now(),
+            hand: None,
+            held: None,
+        }
     }
 
     pub fn threads(&self) -> usize {
@@ -59,7 +69,8 @@ impl Attempt {
 
     /// As far as this machine can tell, though other threads have had time to take it.
     pub fn is_waiting(&self) -> bool {
-        self.posted.elapsed() > TIME_TO_BE_TAKEN && !task::is_running_here(&self.task)
+        self.posted.elapsed() > TIME_TO_BE_TAKEN
+            && !task::berth_of(&self.task).is_some_and(|it| it.is_in_use())
     }
 
     pub fn take_in_hand(&mut self) -> Result<(), Failure> {
@@ -77,7 +88,10 @@ impl Attempt {
     }
 
     /// Most pauses are over at once. One that lasts gives the planner's thread to another job.
-    pub fn pause(&self, is_paused: bool) {
+    pub fn pause(&mut self, is_paused: bool) {
+        if is_paused && self.is_in_hand() {
+            self.held = task::berth_of(&self.task).and_then(|berth| berth.solver());
+        }
         self.hand.iter().for_each(|hand| hand.stop_at(is_paused.then(|| Instant::now() + LONGEST_PAUSE)));
     }
 }

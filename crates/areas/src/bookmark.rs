@@ -6,16 +6,31 @@ use crate::forest::Forest;
 use crate::map::{Map, NONE, Vertex};
 use crate::pace::Pace;
 use crate::partition::Partition;
+use crate::solver::SavedSolver;
 use crate::subtours::is_tight;
+use crate::tuning::MOST_NESTED_BYTES;
 use crate::watershed::Area;
 use proof::format::Subtour;
 use rayon::prelude::*;
 use search::Failure;
+use search::tasks::Name;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use std::collections::BTreeMap;
 
 /// No draft of the plain solver begins so.
-const MARK: &[u8] = b"areas 2";
+const MARK: &[u8] = b"areas 3";
+/// It has nothing [`Nested`].
+const MARK_OF_0_6: &[u8] = b"areas 2";
+
+/// The work within the areas. An area that is missing here is solved again, and keeps its bound meanwhile.
+#[derive(Default, Deserialize)]
+pub struct Nested {
+    /// Of those that are closed, if one is wanted.
+    pub certificates: BTreeMap<Area, ByteBuf>,
+    /// Of some that are open, by their subproblems.
+    pub solvers: BTreeMap<Name, SavedSolver>,
+}
 
 /// Its long lists stay packed until they are wanted, since a deputy is told of each bookmark.
 #[derive(Serialize, Deserialize)]
@@ -31,7 +46,12 @@ pub struct Bookmark {
 }
 
 impl Bookmark {
-    pub fn write(division: &Division, partition: &Partition, wishes: &[Vertex], pace: Pace) -> Vec<u8> {
+    pub fn write(
+        division: &Division,
+        (partition, wishes): (&Partition, &[Vertex]),
+        (certificates, solvers): (&BTreeMap<Area, ByteBuf>, BTreeMap<Name, SavedSolver>),
+        pace: Pace,
+    ) -> Vec<u8> {
         let Division { map, forest, .. } = division;
         let place = |vertex: Vertex, parent: Vertex| {
             let found = map.neighbours(vertex).iter().position(|next| next.vertex == parent);
@@ -48,12 +68,24 @@ impl Bookmark {
         let (partition, (parents, wishes)) = rayon::join(|| encode(partition).into(), lists);
         let areas = division.watershed.areas_of_exchanges().to_vec();
         let own = Self { parents, wishes, partition, areas, subtours: division.pool.priced(), pace };
-        [MARK, &encode(&own)].concat()
+        let mut room = MOST_NESTED_BYTES;
+        let mut fits = |bytes: usize| room.checked_sub(bytes).map(|rest| room = rest).is_some();
+        let certificates = BTreeMap::from_iter(certificates.iter().filter(|own| fits(own.1.len())));
+        let solvers = BTreeMap::from_iter(solvers.into_iter().filter(|own| fits(own.1.bytes())));
+        let all = (ByteBuf::from(encode(&own)), certificates, solvers);
+        postcard::to_extend(&all, MARK.to_vec()).expect("it holds only numbers and lists")
     }
 
     /// `None` for a draft of the plain solver.
-    pub fn read(draft: &[u8]) -> Option<Result<Self, Failure>> {
-        draft.strip_prefix(MARK).map(decode)
+    pub fn read(draft: &[u8]) -> Option<Result<(Self, Nested), Failure>> {
+        let (own, nested): (&[u8], _) = match draft.strip_prefix(MARK_OF_0_6) {
+            Some(own) => (own, Nested::default()),
+            None => match postcard::from_bytes(draft.strip_prefix(MARK)?) {
+                Ok(both) => both,
+                Err(_) => return Some(Err(damaged())),
+            },
+        };
+        Some(decode(own).map(|own| (own, nested)))
     }
 
     /// With the wishes.

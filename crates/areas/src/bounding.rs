@@ -1,12 +1,15 @@
 //! The areas that are being solved. Each goes at its own pace, and none waits for another.
 
 use crate::attempt::Attempt;
+use crate::berth::Berth;
+use crate::bookmark::Nested;
 use crate::codec::encode;
 use crate::division::Division;
 use crate::forest::Forest;
 use crate::map::Vertex;
 use crate::pace::{self, Allowance, Pace, Threads};
 use crate::partition::{Partition, Shown};
+use crate::solver::SavedSolver;
 use crate::subtours::Pool;
 use crate::task::{self, Hint, Order, Solved};
 use crate::tuning::CATCHING_UP;
@@ -14,17 +17,19 @@ use crate::watershed::Area;
 use crate::window::{Scene, Window};
 use rayon::prelude::*;
 use search::Failure;
-use search::tasks::{Block, Board};
+use search::tasks::{Block, Board, Name};
+use serde_bytes::ByteBuf;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use steiner::Settings;
+use std::time::Duration;
+use steiner::{Assurance, Settings};
 
 pub struct Bounding {
     pub partition: Partition,
     /// Each vertex's parent in the best plan of its area.
     pub wishes: Vec<Vertex>,
-    pub certificates: BTreeMap<Area, Vec<u8>>,
+    pub certificates: BTreeMap<Area, ByteBuf>,
     /// An attempt has ended since the last bookmark.
     pub has_news: bool,
     open: BTreeMap<Area, Open>,
@@ -41,21 +46,42 @@ struct Open {
 pub type Wishes = Vec<[Vertex; 2]>;
 
 impl Bounding {
-    pub fn new(division: &Division, partition: Partition, wishes: Vec<Vertex>, settings: Settings) -> Self {
-        let mut own = Self {
-            partition,
-            wishes,
-            certificates: BTreeMap::new(),
-            has_news: false,
-            open: BTreeMap::new(),
-            settings,
-        };
+    pub fn new(
+        division: &Division,
+        (partition, wishes): (Partition, Vec<Vertex>),
+        Nested { certificates, mut solvers }: Nested,
+        settings: Settings,
+    ) -> Self {
+        let mut own =
+            Self { partition, wishes, certificates, has_news: false, open: BTreeMap::new(), settings };
         own.cut_out(division);
+        for Open { subproblem, .. } in own.open.values() {
+            if let Some((berth, mut saved)) = Berth::of(subproblem).zip(solvers.remove(&subproblem.name())) {
+                saved.settings = settings;
+                berth.inherit(saved);
+            }
+        }
         own
     }
 
     pub fn first(division: &Division, settings: Settings) -> Self {
-        Self::new(division, Partition::of(division), division.forest.parents().to_vec(), settings)
+        let wishes = division.forest.parents().to_vec();
+        Self::new(division, (Partition::of(division), wishes), Nested::default(), settings)
+    }
+
+    /// The open areas' that are on this machine, and have run for so long.
+    pub fn solvers(&self, least: Duration) -> BTreeMap<Name, SavedSolver> {
+        let save = |(_, Open { subproblem, .. }): (_, &Open)| {
+            let saved = Berth::of(subproblem)?.save(least).filter(|own| own.settings == self.settings);
+            Some((subproblem.name(), saved?))
+        };
+        self.open.par_iter().filter_map(save).collect()
+    }
+
+    /// It may lack only its certificate.
+    fn needs_attempt(&self, area: Area) -> bool {
+        self.partition.shown[area as usize].as_ref().is_none_or(Shown::is_open)
+            || self.settings.assurance == Assurance::Certify && !self.certificates.contains_key(&area)
     }
 
     /// Follows the incumbent's areas and prices, but for the `pinned` ones. Returns how many must begin again.
@@ -70,10 +96,7 @@ impl Bounding {
     fn cut_out(&mut self, division: &Division) -> usize {
         let (partition, prices) =
             (&self.partition, Pool::of(self.partition.division.subtours.iter().cloned()));
-        let is_wanted = |area| {
-            partition.shown[area as usize].as_ref().is_none_or(Shown::is_open)
-                && !self.open.contains_key(&area)
-        };
+        let is_wanted = |area| self.needs_attempt(area) && !self.open.contains_key(&area);
         let cut_out = |(area, members): (Area, Vec<Vertex>)| {
             let scene = Scene { relaxed: Some((area, partition, &prices)), ..division.scene(None) };
             let (own, window) = scene.whole(&members);
@@ -174,9 +197,11 @@ impl Bounding {
         own.cost = if is_better { solved.cost } else { own.cost };
         if solved.bound >= own.bound {
             (own.bound, own.receipt) = (solved.bound, solved.receipt);
-            self.certificates.insert(area, solved.certificate);
         }
-        if !own.is_open() {
+        if !solved.certificate.is_empty() {
+            self.certificates.insert(area, solved.certificate.into());
+        }
+        if !self.needs_attempt(area) {
             self.open.remove(&area);
         }
         wishes

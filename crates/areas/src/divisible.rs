@@ -1,6 +1,6 @@
 //! A Steiner instance that is divided into areas where that pays, and is otherwise left to the plain solver.
 
-use crate::bookmark::Bookmark;
+use crate::bookmark::{Bookmark, Nested};
 use crate::plan::{Plan, Proved};
 use crate::planner::{Limits, Planner};
 use crate::task::run_task;
@@ -120,7 +120,7 @@ struct Either {
 enum Way {
     Undecided,
     /// Another planner's, which is taken up at the next run.
-    Marked(Box<Bookmark>),
+    Marked(Box<(Bookmark, Nested)>),
     Divided(Box<Planner>),
     Whole(Box<dyn Presolver>),
     /// Another planner has finished.
@@ -152,7 +152,7 @@ impl Presolver for Either {
         let (whole, limits) = (self.instance.whole.clone(), self.instance.limits);
         let planner = match std::mem::replace(&mut self.way, Way::Undecided) {
             Way::Divided(planner) => Some(planner),
-            Way::Marked(bookmark) => Some(Planner::resume(whole, &bookmark, &pool, limits)?.into()),
+            Way::Marked(bookmark) => Some(Planner::resume(whole, *bookmark, &pool, limits)?.into()),
             _ => {
                 whole
                     .start()

@@ -6,6 +6,7 @@
 //! `docs/internals/areas.md` has the method. Start at [`Divisible`], and then `planner.rs`.
 
 mod attempt;
+mod berth;
 mod bookmark;
 mod bounding;
 mod clustering;
@@ -17,6 +18,7 @@ mod entries;
 mod forest;
 mod lp;
 mod map;
+mod marking;
 mod mending;
 mod moves;
 mod opening;

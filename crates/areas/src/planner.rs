@@ -1,24 +1,27 @@
 //! Keeps the areas' attempts going and rehearses their borders beside them, until the incumbent is optimal in every area.
 
-use crate::bookmark::Bookmark;
+use crate::bookmark::{Bookmark, Nested};
 use crate::bounding::{Bounding, Wishes};
 use crate::clustering;
 use crate::codec::damaged;
 use crate::division::Division;
 use crate::map::Map;
+use crate::marking::Marking;
 use crate::pace::{Pace, Threads};
+use crate::partition::Partition;
 use crate::plan::{self, Proved};
 use crate::rehearsal::{self, Rehearsal};
 use crate::round::Round;
 use crate::showing::{Chore, Showing};
 use crate::tuning::{
-    ADOPTED_VERTICES, AREAS_PER_STRAGGLER, COST_PER_FIRST_TEMPTATION, COST_PER_LOSS, JOINT_REHEARSALS,
-    LOSS_PER_OWN_GAP, LOSS_PER_TEMPTATION, MOST_WINDOW_THREADS, NAP, OWN_GAPS_PER_LOSS,
-    REHEARSALS_BEFORE_MERGES,
+    ADOPTED_VERTICES, AREAS_PER_STRAGGLER, COST_PER_FIRST_TEMPTATION, COST_PER_LOSS, FIRST_MARK,
+    JOINT_REHEARSALS, LEAST_SAVED_AGE, LOSS_PER_OWN_GAP, LOSS_PER_TEMPTATION, MOST_WINDOW_THREADS, NAP,
+    OWN_GAPS_PER_LOSS, REHEARSALS_BEFORE_MERGES,
 };
 use crate::{opening, regret};
 use rayon::ThreadPool;
 use search::{Context, Cost, Failure, Presolved, Slice};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
@@ -39,7 +42,7 @@ pub struct Planner {
     reviewing: Chore,
     /// Every area has had an attempt once, so the map has a fair bound.
     is_bounded: bool,
-    marked: Instant,
+    marking: Marking,
     born: Instant,
     limits: Limits,
 }
@@ -91,19 +94,15 @@ impl Planner {
 
     pub fn resume(
         instance: Arc<steiner::Instance>,
-        bookmark: &Bookmark,
+        (bookmark, nested): (Bookmark, Nested),
         pool: &ThreadPool,
         limits: Limits,
     ) -> Result<Self, Failure> {
         let showing = Showing::new(instance.clone());
         let settings = settings(&instance);
         pool.install(|| {
-            let (division, mut partition, wishes) = bookmark.open(Map::new(instance))?;
-            // No bookmark has the areas' certificates.
-            if settings.assurance == Assurance::Certify {
-                partition.shown.fill(None);
-            }
-            let bounding = Bounding::new(&division, partition, wishes, settings);
+            let (division, partition, wishes) = bookmark.open(Map::new(instance))?;
+            let bounding = Bounding::new(&division, (partition, wishes), nested, settings);
             Ok(Self::new(division, showing, Some(bounding), bookmark.pace, limits))
         })
     }
@@ -126,7 +125,7 @@ impl Planner {
             showing,
             reviewing: Chore::default(),
             is_bounded: false,
-            marked: Instant::now(),
+            marking: Marking::new(limits.mark_every),
             born: Instant::now(),
             limits,
         }
@@ -134,7 +133,11 @@ impl Planner {
 
     pub fn step(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
         self.pause_attempts(false);
-        let step = self.advance(context, pool);
+        let (began, mut step) = (Instant::now(), self.advance(context, pool));
+        self.marking.add(began.elapsed());
+        if matches!(step, Ok(Some(Slice::Paused))) && self.is_mark_due(context) {
+            step = self.mark(context, pool);
+        }
         self.pause_attempts(context.wants_pause());
         step
     }
@@ -163,9 +166,7 @@ impl Planner {
             return self.conclude().map(|plan| Some(Slice::Done(Presolved::Plan(plan))));
         } else {
             self.show(false, context, pool)?;
-            if self.is_mark_due() {
-                return self.mark(pool);
-            } else if self.is_review_due(threads) {
+            if self.is_review_due(threads) {
                 pool.install(|| self.review());
             } else if !self.take_one_in_hand(threads)? {
                 std::thread::sleep(NAP);
@@ -313,20 +314,32 @@ impl Planner {
             return Ok(None);
         }
         self.post_attempts(context, pool)?;
-        if count > 0 { self.mark(pool) } else { GO_ON }
+        if count > 0 { self.mark(context, pool) } else { GO_ON }
     }
 
-    fn is_mark_due(&self) -> bool {
-        self.bounding.as_ref().is_some_and(|it| it.has_news)
-            && self.marked.elapsed() >= self.limits.mark_every
+    fn is_mark_due(&self, context: &dyn Context) -> bool {
+        let has_news = self.rehearsal.is_none() && self.bounding.as_ref().is_some_and(|it| it.has_news);
+        // A successor would skip the rest of the first rehearsal, which is still better than to begin again for ever.
+        let has_begun = self.bounding.is_some() || context.wants_pause() || self.born.elapsed() > FIRST_MARK;
+        has_begun && self.marking.is_due(has_news && self.unadopted.is_empty(), context)
     }
 
-    fn mark(&mut self, pool: &ThreadPool) -> Step {
-        let Some(Bounding { partition, wishes, has_news, .. }) = &mut self.bounding else { return GO_ON };
-        *has_news = false;
-        let bookmark = pool.install(|| Bookmark::write(&self.division, partition, wishes, self.pace));
+    fn mark(&mut self, context: &dyn Context, pool: &ThreadPool) -> Step {
+        let Self { division, bounding, pace, .. } = self;
+        let least_age = (context.helpers() == 0).then_some(LEAST_SAVED_AGE / self.limits.haste);
+        let write = || match bounding {
+            Some(own) => {
+                own.has_news = false;
+                let solvers = least_age.map(|least| own.solvers(least)).unwrap_or_default();
+                Bookmark::write(division, (&own.partition, &own.wishes), (&own.certificates, solvers), *pace)
+            }
+            None => {
+                let first = (&Partition::of(division), division.forest.parents());
+                Bookmark::write(division, first, (&BTreeMap::new(), BTreeMap::new()), *pace)
+            }
+        };
+        let bookmark = self.marking.write(|| pool.install(write));
         tracing::debug!(bytes = bookmark.len(), at = ?self.born.elapsed(), "marked");
-        self.marked = Instant::now();
         Ok(Some(Slice::Bookmark(bookmark)))
     }
 
@@ -336,7 +349,9 @@ impl Planner {
         let solution = self.division.forest.solution(&self.division.map).ok_or_else(damaged)?;
         let division = partition.renumbered();
         let records = match settings(&self.instance).assurance {
-            Assurance::Certify => plan::records(&division, certificates.into_values().collect())?,
+            Assurance::Certify => {
+                plan::records(&division, certificates.into_values().map(|it| it.into_vec()).collect())?
+            }
             _ => Vec::new(),
         };
         Ok(Proved { solution, receipts: partition.receipts(), records, division }.encode())

@@ -1,15 +1,15 @@
 //! One attempt at a subproblem, on any machine. An open area's solver stays in that machine's memory for the next.
 
+use crate::berth::{Berth, Found};
 use crate::codec::{damaged, decode, encode};
 use crate::map::Vertex;
 pub use crate::solver::Solved;
 use crate::solver::{self, Solver};
-use crate::tuning::{FIRST_GAP, LEAST_KEPT_SITES, OVERTIME};
+use crate::tuning::{FIRST_GAP, OVERTIME};
 use search::Failure;
 use search::tasks::{Block, Output, Task};
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
@@ -56,73 +56,34 @@ pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Ou
         let sketched = solver::sketch(&decode(subproblem.bytes())?, settings, interrupted);
         return Ok((!interrupted()).then(|| encode(&sketched).into()));
     }
-    let _running = berth.users.clone();
-    let paused = lock(&berth.paused).take_if(|(own, _)| *own == settings);
-    let (is_warm, threads) = (paused.is_some(), task.threads());
-    let mut solver = match paused {
-        Some((_, solver)) => solver,
-        None => match Solver::new(decode(subproblem.bytes())?, &hint.start, settings, threads)? {
-            Some(solver) => solver,
-            None => return Ok(Some(encode(&None::<Solved>).into())),
-        },
+    let ((_running, found), threads) = (berth.enter(settings), task.threads());
+    let is_warm = !matches!(found, Found::Saved(None));
+    let solver = match found {
+        Found::Solver(solver) => solver,
+        Found::Saved(saved) => {
+            match Solver::new(decode(subproblem.bytes())?, (&hint.start, saved), settings, threads)? {
+                Some(solver) => Arc::new(solver),
+                None => return Ok(Some(encode(&None::<Solved>).into())),
+            }
+        }
     };
-    let limit = hint.time_limit + hint.to_catch_up * u32::from(!is_warm);
+    berth.register(&solver);
+    let limit = hint.time_limit + hint.to_catch_up * u32::from(solver.begin(attempt, began, !is_warm));
     let has_time =
-        |gap| began.elapsed() < limit * if hint.needs_bound && gap > FIRST_GAP { OVERTIME } else { 1 };
+        |spent, gap| spent < limit * if hint.needs_bound && gap > FIRST_GAP { OVERTIME } else { 1 };
     solver.work(threads, has_time, interrupted)?;
-    if interrupted() {
-        return Ok(None);
-    }
-    let solved = solver.report(hint.start, interrupted)?;
+    let solved = (!interrupted()).then(|| solver.report(hint.start, interrupted)).transpose()?;
+    let solved = solved.filter(|_| !interrupted());
     if hint.kept_sites > 0 {
-        let (sites, gap) = (solver.sites(), solved.cost.saturating_sub(solved.bound));
+        let (sites, gap) = (solver.sites(), solved.as_ref().map(|own| own.cost.saturating_sub(own.bound)));
         tracing::debug!(sites, nodes = solver.nodes(), attempt, is_warm, threads, gap, ?limit, took = ?began.elapsed(), "attempted");
-        if gap > 0 {
-            berth.keep(settings, solver, hint.kept_sites);
+        if gap != Some(0) {
+            berth.keep(solver, hint.kept_sites);
         }
     }
-    Ok((!interrupted()).then(|| encode(&Some(solved)).into()))
+    Ok(solved.map(|solved| encode(&Some(solved)).into()))
 }
 
-pub fn is_running_here(task: &Task) -> bool {
-    task.inputs().first().and_then(Berth::of).is_some_and(|berth| Arc::strong_count(&berth.users) > 1)
-}
-
-/// It hangs on the subproblem's block, so a paused solver goes when nobody has a use for that.
-#[derive(Default)]
-struct Berth {
-    paused: Mutex<Option<(Settings, Solver)>>,
-    /// Each attempt that runs holds a copy.
-    users: Arc<()>,
-}
-
-/// This machine's berths that have a solver, with its sites and its age.
-static TAKEN: Mutex<Vec<(Weak<Berth>, usize, Duration)>> = Mutex::new(Vec::new());
-
-impl Berth {
-    fn of(subproblem: &Block) -> Option<&Arc<Self>> {
-        subproblem.decoded(|_| Arc::default())
-    }
-
-    /// Others go until there is room for it, and first those that have done the least.
-    fn keep(self: &Arc<Self>, settings: Settings, solver: Solver, most_sites: usize) {
-        let (sites, mut taken) = (solver.sites().max(LEAST_KEPT_SITES), lock(&TAKEN));
-        let is_other = |it: Arc<Self>| !Arc::ptr_eq(&it, self) && lock(&it.paused).is_some();
-        taken.retain(|(berth, ..)| berth.upgrade().is_some_and(is_other));
-        taken.sort_by_key(|&(.., age)| Reverse(age));
-        let age = solver.age;
-        let mut evicted = Vec::from_iter(lock(&self.paused).replace((settings, solver)));
-        while taken.iter().map(|it| it.1).sum::<usize>() + sites > most_sites
-            && let Some((youngest, ..)) = taken.pop()
-        {
-            evicted.extend(youngest.upgrade().and_then(|berth| lock(&berth.paused).take()));
-        }
-        taken.push((Arc::downgrade(self), sites, age));
-        // Freeing them takes a while.
-        drop(taken);
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+pub fn berth_of(task: &Task) -> Option<&Arc<Berth>> {
+    task.inputs().first().and_then(Berth::of)
 }

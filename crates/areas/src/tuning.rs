@@ -93,6 +93,13 @@ pub const LEAST_WAIT: Duration = Duration::from_millis(100);
 pub const GAP_PER_URGENT_GAIN: Cost = 8;
 /// A bookmark crosses the slow links.
 pub const MARK_EVERY: Duration = Duration::from_secs(15);
+pub const MARKED_BYTES_PER_SECOND: f64 = 2e6;
+/// With no helpers, one may come so soon after the start, though the first rehearsal has not ended.
+pub const FIRST_MARK: Duration = Duration::from_secs(8);
+/// An area's solver that has run for less is not worth its room in one.
+pub const LEAST_SAVED_AGE: Duration = Duration::from_millis(500);
+/// For its certificates and solvers. It is half of what a draft may take.
+pub const MOST_NESTED_BYTES: usize = 1 << 30;
 /// A border that still has moves after so many rounds of windows is cheaper to give up than to price.
 pub const PRICED_ROUNDS: usize = 2;
 /// After so many it goes though its area gets so many times too large.

@@ -121,6 +121,7 @@ impl Stop {
     /// The allocator does not see it when a thread is refused its stack, so it is asked for as much.
     pub fn look_into(&self, failure: &Failure, threads: usize) {
         if lacks_threads(failure) {
+            peer::shortage::on_refused_thread();
             let stacks = WORKER_STACK_BYTES.saturating_mul(threads + 2);
             _ = std::hint::black_box(&mut Vec::<u8>::new()).try_reserve_exact(stacks);
         }

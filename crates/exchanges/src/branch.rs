@@ -1,25 +1,21 @@
-//! Branch and bound. A node's code alone says what it holds (rule 4): the prices that it starts from are only a hint.
+//! Branch and bound, as the engine walks it.
 
-use crate::blueprint::Bound;
 use crate::forest::Forest;
-use crate::heuristic::mended;
-use crate::map::{Kind, Map};
-use crate::prices::Prices;
-use crate::relaxation::{Relaxation, Relaxed};
-use crate::tuning::ROUNDS;
+use crate::known::{Bound, Known, literal};
+use crate::map::Map;
+use crate::node::Node;
+use crate::tuning::MOMENT;
 use proof::format::ExchangeNode;
-use rules::Stop;
 use search::{
     Code, Context, Cost, Decision, Expansion, Failure, Fragment, Place, Problem, Receipt, Solution, Trie,
 };
 use std::sync::Arc;
-use steiner::graph::Vertex;
 
 pub struct Tree {
     pub map: Arc<Map>,
     pub root: Place,
     pub first: Solution,
-    pub bound: Bound,
+    pub known: Known,
 }
 
 impl Problem for Tree {
@@ -32,7 +28,7 @@ impl Problem for Tree {
     }
 
     fn first_bound(&self) -> Cost {
-        self.bound.receipt().bound_at(self.root)
+        self.known.root.receipt().bound_at(self.root)
     }
 
     fn root(&self) -> Option<Place> {
@@ -61,14 +57,13 @@ impl search::Cursor for Cursor {
     }
 
     fn expand(&mut self, context: &mut dyn Context) -> Result<Expansion, Failure> {
-        let (map, root) = (&self.tree.map, &self.tree.bound);
-        let is_proved =
-            root.receipt().claim() >= context.cutoff() && (root.record.is_some() || !map.is_certifying());
+        let Tree { map, known, .. } = &*self.tree;
+        let (code, target) = (Vec::from_iter(self.code.iter().copied().map(literal)), map.target(context)?);
+        let known_one = known.get(&code).and_then(|own| Some((own.expansion(target)?, own.clone())));
         let expansion;
-        (expansion, self.bound) = match root.split {
-            _ if self.code.is_empty() && is_proved => (Expansion::Closed, root.clone()),
-            Some(split) if self.code.is_empty() => (Expansion::Split(split), root.clone()),
-            _ => expand(map, &self.code, self.above.last().unwrap_or(&root.node), context)?,
+        (expansion, self.bound) = match known_one {
+            Some(own) => own,
+            None => solve(map, Node::new(code, self.above.last().unwrap_or(&known.root.node)), context)?,
         };
         context.raise_bound(self.bound.receipt().claim());
         if let Some(record) = self.bound.record.take().filter(|_| expansion == Expansion::Closed) {
@@ -99,105 +94,12 @@ impl search::Cursor for Cursor {
     }
 }
 
-/// Bounds a node, beginning at the prices of `hint`, and closes or splits it.
-pub fn expand(
-    map: &Map,
-    code: &[Decision],
-    hint: &ExchangeNode,
-    context: &mut dyn Context,
-) -> Result<(Expansion, Bound), Failure> {
-    let seed = code.iter().fold(0, |seed, own| search::mix(seed ^ u64::from(own.variable())));
-    let code = code.iter().map(|own| (own.variable(), own.included())).collect();
-    let mut prices = Prices::new(ExchangeNode { code, ..hint.clone() });
-    let (mut bound, mut split) = (Bound { node: prices.node.clone(), ..Bound::default() }, None);
-    let mut held = context.best().and_then(|best| Forest::decode(map, &best.bytes));
-    for round in 1.. {
-        let relaxation = Relaxation::start(map, prices.node.clone(), held.as_ref(), (1, seed), None)?;
-        while !relaxation.wait()? {
-            if context.interrupted() {
-                return Ok((Expansion::Interrupted, bound));
-            } else if !map.is_certifying() && relaxation.receipt()?.claim() >= context.cutoff() {
-                break;
-            }
+fn solve(map: &Map, mut node: Node, context: &mut dyn Context) -> Result<(Expansion, Bound), Failure> {
+    loop {
+        let expansion = node.advance(map, (1, MOMENT), context)?;
+        if let Some(expansion) = expansion.or_else(|| context.interrupted().then_some(Expansion::Interrupted))
+        {
+            return Ok((expansion, node.bound));
         }
-        let (receipt, relaxed) = (relaxation.receipt()?, relaxation.best(map));
-        let is_higher = receipt.claim() >= bound.receipt().claim();
-        if is_higher {
-            bound = Bound { node: prices.node.clone(), receipt: receipt.to_parts(), ..Bound::default() };
-        }
-        let forest = relaxed.as_ref().map(|own| &own.forest).filter(|_| receipt.claim() < context.cutoff());
-        let plan = forest.and_then(|own| mended(map, own, seed, &Stop::default()).ok());
-        if let Some(plan) = plan.filter(|own| own.cost(map) < context.cutoff()) {
-            context.offer(plan.solution(map));
-        }
-        if receipt.claim() >= context.cutoff() {
-            bound.record = relaxation.record(&|| !context.interrupted())?;
-            let is_proved = bound.record.is_some() || !map.is_certifying();
-            return Ok((if is_proved { Expansion::Closed } else { Expansion::Interrupted }, bound));
-        }
-        let Some(relaxed) = relaxed else { break };
-        let own = decision(map, &prices, &relaxed)?;
-        split = if is_higher { own.or(split) } else { split.or(own) };
-        match (prices.next(map, &relaxed)?.filter(|_| round < ROUNDS[1]), split) {
-            (Some(next), _) => prices = next,
-            (None, Some(decision)) => return Ok((Expansion::Split(decision), bound)),
-            // With no prices, a tree that breaks no term closes the node.
-            (None, None) if !prices.are_none() => prices.clear(),
-            (None, None) => break,
-        }
-        held = Some(relaxed.forest);
     }
-    Err(Failure(format!("node {:?} has no choice left, and will not close", prices.node.code)))
-}
-
-/// One that the tree's faults call for, if it has any.
-pub fn decision(
-    map: &Map,
-    prices: &Prices,
-    Relaxed { forest, shared, .. }: &Relaxed,
-) -> Result<Option<Decision>, Failure> {
-    let undecided =
-        || map.candidates.iter().copied().enumerate().filter(|own| prices.choice(own.0).is_none());
-    let overloaded = forest.overloads(map).max_by_key(|own| own.1).map(|own| own.0);
-    let is_priced = prices.has_priced_cover();
-    let is_in_doubt = |&(_, own): &(usize, usize)| {
-        let is_surcharged =
-            |edge: &([Vertex; 2], Cost)| edge.0.iter().any(|end| map.exchanges[own].grounds.contains(end));
-        forest.is_open(own)
-            && (is_priced || overloaded.is_some() || prices.node.surcharges.iter().any(is_surcharged))
-    };
-    let candidate =
-        undecided().find(|own| forest.trespasses(map, own.1)).or_else(|| undecided().find(is_in_doubt));
-    if let Some((number, own)) = candidate.or_else(|| undecided().find(|_| is_priced && overloaded.is_some()))
-    {
-        return Ok(Some(Decision::new(number as u32, forest.is_open(own))));
-    }
-    let variable = |root: Vertex, vertex: Vertex| {
-        let place = map.limited.partition_point(|&own| map.exchanges[own].root < root);
-        map.candidates.len() + place * map.points.len() + vertex as usize
-    };
-    let of_tree = |exchange: usize| {
-        let root = map.exchanges[exchange].root;
-        let is_open = |&&vertex: &&Vertex| {
-            map.point(vertex).premises > 0
-                && map.point(vertex).kind != Kind::Root
-                && prices.node.code.iter().all(|own| own.0 as usize != variable(root, vertex))
-        };
-        // The farthest is the likeliest to go, and once it stays so does the way to it.
-        let mut routes = vec![0; map.points.len()];
-        for &vertex in &forest.trees[exchange][1..] {
-            let before: Cost = routes[forest.parent(map, vertex) as usize];
-            routes[vertex as usize] = before.saturating_add(map.cost(forest.entries[vertex as usize]));
-        }
-        forest.trees[exchange]
-            .iter()
-            .filter(is_open)
-            .max_by_key(|&&own| routes[own as usize])
-            .map(|&own| (own, root))
-    };
-    let Some((vertex, root)) = shared.or_else(|| of_tree(overloaded?)) else { return Ok(None) };
-    let variable = u32::try_from(variable(root, vertex)).ok().filter(|&own| own <= Decision::MAX_VARIABLE);
-    let variable =
-        variable.ok_or_else(|| Failure("the map is too large to search for its capacities".into()))?;
-    Ok(Some(Decision::new(variable, false)))
 }

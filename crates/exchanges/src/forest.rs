@@ -1,6 +1,6 @@
 //! A tree for each exchange, which need not keep the terms. As a solution it is a bitmap of the file's edges.
 
-use crate::map::{Kind, MUST, Map, NONE};
+use crate::map::{Exchange, Kind, MUST, Map, NONE};
 use search::{Cost, Solution};
 use steiner::graph::{EdgeId, TOO_DEAR, Vertex, capped_sum};
 
@@ -19,9 +19,17 @@ impl Forest {
         let mut is_laid = vec![false; map.graph().edges().len()];
         edges.into_iter().for_each(|edge| is_laid[edge as usize] = true);
         let (mut entries, mut owners) = (vec![NONE; map.points.len()], vec![NONE; map.points.len()]);
-        map.exchanges.iter().zip(0..).for_each(|(own, number)| owners[own.root as usize] = number);
-        let mut tree = |root: Vertex| {
-            let (mut order, mut stack) = (Vec::new(), vec![root]);
+        // A plot belongs to its own gate, though free cable from another exchange may reach it too.
+        for (own, number) in map.exchanges.iter().zip(0..) {
+            owners[own.root as usize] = number;
+            if let Some(gate) = own.gate.filter(|&gate| is_laid[gate as usize]) {
+                (entries[own.start as usize], owners[own.start as usize]) = (gate, number);
+            }
+        }
+        let tree = |&Exchange { root, start, gate, .. }: &Exchange| {
+            let is_open = gate.is_some_and(|gate| is_laid[gate as usize]);
+            let (mut order, mut stack) =
+                if is_open { (vec![root], vec![start]) } else { (Vec::new(), vec![root]) };
             while let Some(vertex) = stack.pop() {
                 order.push(vertex);
                 let ways = map.graph().neighbours(vertex).iter().filter(|next| is_laid[next.edge as usize]);
@@ -35,7 +43,7 @@ impl Forest {
             }
             order
         };
-        let trees = map.exchanges.iter().map(|own| tree(own.root)).collect();
+        let trees = map.exchanges.iter().map(tree).collect();
         Self { entries, owners, trees }
     }
 
@@ -48,16 +56,22 @@ impl Forest {
 
     /// `None` if the bytes, which may be anything, are not a solution.
     pub fn decode(map: &Map, bytes: &[u8]) -> Option<Self> {
-        (bytes.len() == map.graph().edges().len().div_ceil(8)).then_some(())?;
-        let edges =
-            (0..8 * bytes.len() as EdgeId).filter(|&edge| bytes[edge as usize / 8] >> (edge % 8) & 1 == 1);
-        Self::of_plan(map, &Vec::from_iter(edges))
+        Self::of_plan(map, &edges_in(map, bytes)?)
+    }
+
+    /// The same of any forest's [`bitmap`](Self::bitmap).
+    pub fn of_bitmap(map: &Map, bytes: &[u8]) -> Option<Self> {
+        Some(Self::of_edges(map, edges_in(map, bytes)?))
+    }
+
+    pub fn bitmap(&self, map: &Map) -> Vec<u8> {
+        let mut bytes = vec![0; map.graph().edges().len().div_ceil(8)];
+        self.edges().for_each(|edge| bytes[edge as usize / 8] |= 1 << (edge % 8));
+        bytes
     }
 
     pub fn solution(&self, map: &Map) -> Solution {
-        let mut bytes = vec![0; map.graph().edges().len().div_ceil(8)];
-        self.edges().for_each(|edge| bytes[edge as usize / 8] |= 1 << (edge % 8));
-        Solution { cost: self.cost(map), bytes }
+        Solution { cost: self.cost(map), bytes: self.bitmap(map) }
     }
 
     /// In the file's order.
@@ -125,4 +139,12 @@ impl Forest {
             && self.overload(map) == 0
             && self.cost(map) < TOO_DEAR
     }
+}
+
+fn edges_in(map: &Map, bitmap: &[u8]) -> Option<Vec<EdgeId>> {
+    let count = map.graph().edges().len();
+    let is_laid = |&edge: &EdgeId| bitmap[edge as usize / 8] >> (edge % 8) & 1 == 1;
+    let edges = Vec::from_iter((0..8 * bitmap.len() as EdgeId).filter(is_laid));
+    (bitmap.len() == count.div_ceil(8) && edges.last().is_none_or(|&last| (last as usize) < count))
+        .then_some(edges)
 }

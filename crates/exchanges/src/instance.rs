@@ -1,15 +1,16 @@
 //! A file with an Exchanges section, as the engine sees it.
 
-use crate::blueprint::Blueprint;
+use crate::blueprint;
 use crate::forest::Forest;
 use crate::heuristic::mended;
 use crate::map::Map;
 use crate::plan::{self, Plan};
 use crate::presolve::Presolver;
-use crate::tuning::BYTES_PER_EDGE;
+use crate::tuning::{BYTES_PER_EDGE, LONG_NODE};
 use rules::Stop;
-use search::{Cost, Failure, Presolved, Unrounded};
+use search::{Cheapest, Cost, Failure, Presolved, Solution, Unrounded};
 use std::sync::Arc;
+use std::time::Duration;
 use steiner::Start;
 use steiner::graph::EdgeId;
 
@@ -22,8 +23,13 @@ pub struct Instance {
 impl Instance {
     /// It can be solved only if the file was parsed to be verified or certified. It fails if the capacities are too few.
     pub fn new(file: Arc<steiner::Instance>) -> Result<Self, Failure> {
+        Self::with_long_node(file, LONG_NODE)
+    }
+
+    /// A node that takes so long is searched within presolve. So a test needs no large map.
+    pub fn with_long_node(file: Arc<steiner::Instance>, long_node: Duration) -> Result<Self, Failure> {
         let terms = file.exchanges().ok_or_else(|| Failure("the file has no Exchanges section".into()))?;
-        let (map, graph) = (Map::new(file.clone(), terms), file.graph());
+        let (map, graph) = (Map::new(file.clone(), terms, long_node), file.graph());
         let edges = (graph.vertex_count(), graph.edges().iter().map(|edge| edge.ends));
         if let Some(first) =
             terms.shortfalls(edges, &file.sites().roots, graph.terminals().iter().copied()).first()
@@ -66,6 +72,16 @@ impl steiner::Ruled for Instance {
         self.start.as_ref()
     }
 
+    /// The file's own, with the gates of all the grounds that it touches. It may break a capacity.
+    fn simplest_solution(&self) -> Option<Solution> {
+        let (map, file) = (&*self.map, &self.map.file);
+        let edges = file.edge_ids_of(&file.simplest_solution()?.bytes)?;
+        let plain = Forest::of_edges(map, edges.iter().copied());
+        let used = map.candidates.iter().filter(|&&own| plain.trespasses(map, own));
+        let forest = Forest::of_edges(map, used.filter_map(|&own| map.exchanges[own].gate).chain(edges));
+        forest.is_plan(map).then(|| forest.solution(map))
+    }
+
     fn admits(&self, edges: &[EdgeId]) -> bool {
         Forest::of_plan(&self.map, edges).is_some()
     }
@@ -86,7 +102,7 @@ impl search::Instance for Instance {
     }
 
     fn has_solution(&self) -> bool {
-        self.map.file.is_feasible()
+        self.map.file.is_feasible() && (self.map.limited.is_empty() || self.start.is_some())
     }
 
     fn unrounded_cost_of(&self, solution: &[u8]) -> Option<Unrounded> {
@@ -97,7 +113,7 @@ impl search::Instance for Instance {
 
     fn presolver(&self, seed: u64) -> Box<dyn search::Presolver> {
         let start = self.start.as_ref().and_then(|start| Forest::of_plan(&self.map, &start.edges));
-        match self.has_solution() {
+        match self.map.file.is_feasible() {
             true => Box::new(Presolver::new(self.map.clone(), start, seed)),
             false => Box::new(Presolved::Infeasible),
         }
@@ -108,12 +124,14 @@ impl search::Instance for Instance {
     }
 
     fn without_proof(&self, plan: &[u8]) -> Option<Vec<u8>> {
-        let mut plan = Blueprint::decode(plan).ok()?;
-        plan.bound.record.take()?;
-        plan.encode().ok()
+        blueprint::without_proof(plan).ok()
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {
-        plan::claim(&self.map)
+        // Another machine may have made the search.
+        if self.map.file.is_feasible() && self.map.refutation.get().is_none() {
+            self.presolve(1, 0, &mut Cheapest::default())?;
+        }
+        Ok([&plan::claim(&self.map)?[..], self.map.refutation.get().map_or(&[], Vec::as_slice)].concat())
     }
 }

@@ -6,13 +6,19 @@
 mod blueprint;
 mod branch;
 mod forest;
+mod frontier;
 mod heuristic;
 mod instance;
+mod known;
 mod map;
+mod node;
 mod plan;
 mod presolve;
 mod prices;
 mod relaxation;
+mod rounds;
+#[cfg(test)]
+mod tests;
 mod tuning;
 
 pub use instance::Instance;

@@ -1,10 +1,12 @@
 //! The file, with what each vertex and each exchange is.
 
+use crate::known::Target;
 use proof::Rejection;
-use search::{Cost, Failure};
-use std::sync::Arc;
+use search::{Context, Cost, Failure};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use steiner::format::Exchanges;
-use steiner::graph::{EdgeId, Graph, Vertex};
+use steiner::graph::{EdgeId, Graph, TOO_DEAR, Vertex};
 
 pub const NONE: u32 = u32::MAX;
 /// The prize of a site that must be served.
@@ -54,10 +56,15 @@ pub struct Map {
     /// Those that may stay closed, and those with a capacity.
     pub candidates: Vec<usize>,
     pub limited: Vec<usize>,
+    /// See `LONG_NODE`.
+    pub long_node: Duration,
+    /// A certificate's records of nodes that hold no plan and cover the root, once a presolve here has found them.
+    pub refutation: OnceLock<Vec<u8>>,
+    ceiling: OnceLock<Option<Cost>>,
 }
 
 impl Map {
-    pub fn new(file: Arc<steiner::Instance>, terms: &Exchanges) -> Self {
+    pub fn new(file: Arc<steiner::Instance>, terms: &Exchanges, long_node: Duration) -> Self {
         let (graph, sites) = (file.graph(), file.sites());
         let mut points = vec![Point::default(); graph.vertex_count()];
         let required = graph.terminals().iter().map(|&site| (site, MUST));
@@ -88,7 +95,8 @@ impl Map {
             (0..exchanges.len()).filter(|&own| is_one(&exchanges[own])).collect()
         };
         let (candidates, limited) = (those(|own| own.gate.is_some()), those(|own| own.capacity.is_some()));
-        Self { file, points, exchanges, candidates, limited }
+        let (refutation, ceiling) = Default::default();
+        Self { file, points, exchanges, candidates, limited, long_node, refutation, ceiling }
     }
 
     pub fn graph(&self) -> &Graph {
@@ -131,6 +139,17 @@ impl Map {
         let reading = self.file.checkers_reading().transpose()?;
         reading
             .ok_or_else(|| Failure("a file with an Exchanges section is solved only with its checker".into()))
+    }
+
+    /// More than any plan costs, if that can be counted.
+    pub fn ceiling(&self) -> Result<Option<Cost>, Failure> {
+        let checker = self.checker()?;
+        Ok(*self.ceiling.get_or_init(|| proof::exchanges::ceiling(&checker).ok()))
+    }
+
+    pub fn target(&self, context: &dyn Context) -> Result<Target, Failure> {
+        let cutoff = context.cutoff().min(self.ceiling()?.unwrap_or(TOO_DEAR));
+        Ok(Target { cutoff, needs_record: self.is_certifying() })
     }
 
     pub fn names(&self, vertices: &[Vertex]) -> String {

@@ -1,6 +1,6 @@
 //! A plan as it is searched. It has one part, whose root closes at once if presolve has proved the optimum.
 
-use crate::blueprint::Blueprint;
+use crate::blueprint::{self, Blueprint};
 use crate::branch::Tree;
 use crate::forest::Forest;
 use crate::map::{Map, rejected};
@@ -18,9 +18,10 @@ pub struct Plan {
 
 impl Plan {
     pub fn open(map: Arc<Map>, bytes: &[u8]) -> Result<Self, Failure> {
-        let Blueprint { best, bound, .. } = Blueprint::decode(bytes)?;
+        let Blueprint { best, known, .. } = blueprint::decode(bytes)?;
+        let best = best.ok_or_else(foreign)?;
         let (root, cost) = (proof::exchanges::root(&*map.checker()?), best.cost);
-        let tree = Tree { map: map.clone(), root, first: best, bound };
+        let tree = Tree { map: map.clone(), root, first: best, known };
         (tree.cost_of(&tree.first.bytes) == Some(cost))
             .then(|| Self { map, parts: [Arc::new(tree)] })
             .ok_or_else(foreign)

@@ -1,21 +1,24 @@
-//! The root: the plain solver bounds it at one set of prices after another, and then the heuristics take turns.
+//! The plain solver bounds the root at one set of prices after another, and the heuristics take turns. Both run on threads
+//! of their own, so this one is free to show, to save and to pause.
 
-use crate::blueprint::{Blueprint, Bound};
-use crate::branch::{decision, expand};
+use crate::blueprint::{self, Blueprint, Stage, Work};
 use crate::forest::Forest;
+use crate::frontier::Frontier;
 use crate::heuristic::{Effort, Pool};
+use crate::known::Known;
 use crate::map::Map;
+use crate::node::decision;
 use crate::prices::{Prices, covers};
-use crate::relaxation::Relaxation;
+use crate::relaxation::framed;
+use crate::rounds::Rounds;
 use crate::tuning::{
-    DRAFT_PAUSE, FINE_GAP, IDLE_TURNS, MENDING_SHARE, MOST_SEARCHED_SITES, NODES_FOR_A_PLAN, ROUGH_GAP,
-    ROUNDS, TURNS_FOR_A_PLAN,
+    FINE_GAP, IDLE_TURNS, LAST_REPORTS, MENDING_SHARE, MOMENT, MOST_KNOWN_NODES, MOST_SEARCHED_SITES,
+    ROUGH_GAP, ROUNDS, TURNS_FOR_A_PLAN,
 };
-use local::Checkpoint;
-use proof::format::ExchangeNode;
-use rules::Crew;
+use proof::format::{ExchangeNode, ExchangeRecord, Record};
 use rules::stored::foreign;
-use search::{Cheapest, Context, Cost, Expansion, Failure, Presolved, Slice};
+use rules::{Background, Crew};
+use search::{Context, Cost, DraftTimer, Failure, Presolved, Slice};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use steiner::graph::TOO_DEAR;
@@ -24,270 +27,278 @@ pub struct Presolver {
     map: Arc<Map>,
     seed: u64,
     pool: Pool,
-    bound: Bound,
-    stage: Stage,
-    /// Of prices, and of the heuristics' turns in vain.
-    rounds: u32,
-    idle_turns: u32,
-    /// Whether the relaxation's last tree broke a capacity, or needed a price to keep one.
-    binds: bool,
-    began: Instant,
+    known: Known,
+    work: Work,
+    /// Of the heuristics, on a copy of the pool.
+    turn: Option<Background<Pool>>,
+    /// Of the best plan, and of the last of this relaxation's trees that was mended.
+    cost: Cost,
+    seen: Cost,
+    /// This presolver's time at work, and that of its turns.
+    spent: Duration,
     mending: Duration,
-    drafted: Instant,
-}
-
-enum Stage {
-    Fresh,
-    Waiting(Prices, Option<Checkpoint>),
-    /// With the cost of the last tree that was mended.
-    Relaxing(Prices, Box<Relaxation>, Cost),
-    Improving,
-    Over,
+    timer: DraftTimer,
 }
 
 impl Presolver {
     pub fn new(map: Arc<Map>, start: Option<Forest>, seed: u64) -> Self {
-        let (bound, rounds, idle_turns, binds, mending) = Default::default();
-        let (pool, began) = (Pool::new(start, seed), Instant::now());
-        Self {
-            map,
-            seed,
-            pool,
-            bound,
-            stage: Stage::Fresh,
-            rounds,
-            idle_turns,
-            binds,
-            began,
-            mending,
-            drafted: began,
-        }
+        let (known, work, spent, mending, timer) = Default::default();
+        let (cost, pool) = (start.as_ref().map_or(TOO_DEAR, |own| own.cost(&map)), Pool::new(start, seed));
+        Self { map, seed, pool, known, work, turn: None, cost, seen: Cost::MAX, spent, mending, timer }
     }
 
-    fn cost(&self) -> Cost {
-        self.pool.best.as_ref().map_or(TOO_DEAR, |best| best.cost(&self.map))
+    fn is_closed(&self) -> Result<bool, Failure> {
+        Ok(self.known.root.receipt().claim() >= self.cost.min(self.map.ceiling()?.unwrap_or(TOO_DEAR)))
     }
 
-    fn is_closed(&self) -> bool {
-        self.bound.receipt().claim() >= self.cost()
+    fn is_small(&self) -> bool {
+        self.map.site_count() <= MOST_SEARCHED_SITES
     }
 
     /// Takes the engine's best solution, or gives it a better one.
     fn exchange(&mut self, context: &mut dyn Context) {
-        let (held, own) = (context.best(), self.cost());
-        if let Some(held) = held.as_ref().filter(|held| held.cost < own) {
-            self.pool.best = Forest::decode(&self.map, &held.bytes).or(self.pool.best.take());
-        } else if let Some(best) = self.pool.best.as_ref().filter(|_| held.is_none_or(|held| own < held.cost))
+        let held = context.best();
+        let cheaper = held.as_ref().filter(|held| held.cost < self.cost);
+        if let Some(other) = cheaper.and_then(|held| Forest::decode(&self.map, &held.bytes)) {
+            (self.cost, self.pool.best) = (other.cost(&self.map), Some(other));
+        } else if let Some(best) = &self.pool.best
+            && held.is_none_or(|held| self.cost < held.cost)
         {
             context.offer(best.solution(&self.map));
         }
     }
 
-    fn turn(&mut self, effort: Effort, threads: usize, context: &mut dyn Context) -> Result<(), Failure> {
-        let (pool, map, stage) = (&mut self.pool, &*self.map, &self.stage);
-        let is_enough = |context: &dyn Context| {
-            // Its clock is kept by waiting for it.
-            if let (Stage::Relaxing(_, own, _), Effort::Thorough) = (stage, effort) {
-                _ = own.wait();
-            }
-            context.interrupted() || context.wants_pause() && effort == Effort::Thorough
-        };
-        Crew::new(threads)?.attend(context, is_enough, |stop, _| pool.turn(map, effort, stop));
-        self.exchange(context);
+    /// A bound that rules out every plan is no cost.
+    fn show(&self, bound: Cost, context: &mut dyn Context) -> Result<(), Failure> {
+        if self.pool.best.is_some() || bound < self.map.target(context)?.cutoff {
+            context.raise_bound(bound);
+        }
         Ok(())
     }
 
-    fn begin(&mut self, threads: usize, context: &mut dyn Context) -> Result<Stage, Failure> {
-        let file = &self.map.file;
-        let first =
-            file.first_solution(&|| context.interrupted()).and_then(|own| file.edge_ids_of(&own.bytes));
-        self.pool.guide = first.map(|edges| Forest::of_edges(&self.map, edges));
-        self.turn(Effort::Quick, threads, context)?;
-        let node = ExchangeNode { covers: covers(&self.map)?, ..ExchangeNode::default() };
-        self.bound.node = node.clone();
-        Ok(Stage::Waiting(Prices::new(node), None))
+    fn begin_turn(&mut self, effort: Effort, threads: usize) -> Result<(), Failure> {
+        let (map, mut pool) = (self.map.clone(), self.pool.clone());
+        self.work.is_mended = effort != Effort::Quick;
+        self.turn = Some(Crew::new(threads)?.in_background(move |stop| {
+            pool.guide = pool.guide.or_else(|| {
+                let first = map.file.first_solution(&|| stop.is_set())?;
+                Some(Forest::of_edges(&map, map.file.edge_ids_of(&first.bytes)?))
+            });
+            pool.turn(&map, effort, stop);
+            pool
+        }));
+        Ok(())
     }
 
-    /// Returns the next stage once this relaxation has no more to give.
-    fn relax(&mut self, threads: usize, context: &mut dyn Context) -> Result<Option<Stage>, Failure> {
-        let (Stage::Relaxing(prices, relaxation, seen), map) = (&mut self.stage, &*self.map) else {
-            return Ok(None);
-        };
-        let (has_ended, receipt) = (relaxation.wait()?, relaxation.receipt()?);
-        if receipt.claim() > self.bound.receipt().claim() || has_ended && receipt == self.bound.receipt() {
-            let record = if has_ended { relaxation.record(&|| !context.interrupted())? } else { None };
-            self.bound =
-                Bound { node: prices.node.clone(), receipt: receipt.to_parts(), record, ..self.bound };
-            context.raise_bound(receipt.claim());
+    fn end_turn(&mut self, found: Pool) {
+        let before = (self.cost, self.pool.overload(&self.map));
+        self.pool.merge(&self.map, found);
+        (self.turn, self.cost) = (None, self.pool.best.as_ref().map_or(TOO_DEAR, |own| own.cost(&self.map)));
+        let is_idle = std::mem::replace(&mut self.work.is_mended, true)
+            && matches!(self.work.stage, Stage::Improving)
+            && (self.cost, self.pool.overload(&self.map)) >= before;
+        self.work.idle_turns = if is_idle { self.work.idle_turns + 1 } else { 0 };
+    }
+
+    /// Takes the relaxation's bound. Returns whether that has ended.
+    fn read_bound(&mut self, moment: Duration, context: &mut dyn Context) -> Result<bool, Failure> {
+        let Stage::Pricing(rounds) = &mut self.work.stage else { return Ok(false) };
+        let (Some(relaxation), root) = (rounds.begun(), &mut self.known.root) else { return Ok(false) };
+        let (has_ended, receipt) = (relaxation.wait(moment)?, relaxation.receipt()?);
+        let lacks_record = has_ended && root.record.is_none() && receipt.claim() == root.receipt().claim();
+        if receipt.claim() > root.receipt().claim() || lacks_record {
+            root.record = if has_ended { relaxation.record(&|| !context.interrupted())? } else { None };
+            (root.node, root.receipt) = (relaxation.node.clone(), receipt.to_parts());
+            self.show(receipt.claim(), context)?;
         }
-        let (cost, gap) = relaxation.progress().unwrap_or((*seen, 1.0));
-        let has_time = self.pool.best.is_none() || self.mending < self.began.elapsed().mul_f64(MENDING_SHARE);
-        let is_due = has_ended || has_time && (cost < *seen || gap < ROUGH_GAP || self.binds);
+        Ok(has_ended)
+    }
+
+    fn price(&mut self, threads: usize, context: &mut dyn Context) -> Result<(), Failure> {
+        let (has_ended, is_large) = (self.read_bound(MOMENT, context)?, !self.is_small());
+        let is_over = self.is_closed()? && (self.known.root.record.is_some() || !self.map.is_certifying());
+        let Self { map, pool, work: Work { stage: Stage::Pricing(rounds), binds, .. }, .. } = self else {
+            return Ok(());
+        };
+        let round = rounds.count;
+        if is_over {
+            self.end_pricing(round, threads);
+            return Ok(());
+        }
+        let hint = pool.guide.as_ref().or(pool.best.as_ref());
+        let (relaxation, prices) =
+            rounds.work(map, (hint, map.target(context)?.cutoff), (threads, self.seed))?;
+        let (cost, gap) = relaxation.progress().unwrap_or((self.seen, 1.0));
+        let has_time = pool.best.is_none() || self.mending < self.spent.mul_f64(MENDING_SHARE);
+        let is_due = has_ended || has_time && (cost < self.seen || gap < ROUGH_GAP || *binds);
         let Some(relaxed) = is_due.then(|| relaxation.best(map)).flatten() else {
-            return Ok(has_ended.then_some(Stage::Improving));
+            has_ended.then(|| self.end_pricing(round, threads));
+            return Ok(());
         };
-        let since = Instant::now();
-        let next = prices.next(map, &relaxed)?.filter(|_| self.rounds < ROUNDS[0]);
-        self.binds = relaxed.forest.overload(map) > 0 || prices.has_priced_cover();
-        let is_large = map.site_count() > MOST_SEARCHED_SITES;
+        let next = prices.next(map, &relaxed)?.filter(|_| round < ROUNDS[0]);
+        let overload = relaxed.forest.overload(map);
+        *binds = overload > 0 || prices.has_priced_cover();
         let is_spent = has_ended
-            || is_large && gap < if next.is_some() { ROUGH_GAP } else { FINE_GAP * f64::from(self.binds) };
-        tracing::debug!(
-            self.rounds,
-            relaxed.value,
-            gap,
-            overload = relaxed.forest.overload(map),
-            is_spent,
-            "relaxed"
-        );
-        self.bound.split = decision(map, prices, &relaxed).ok().flatten().or(self.bound.split);
-        let is_news = std::mem::replace(seen, cost) > cost;
-        self.pool.guide = Some(relaxed.forest);
+            || is_large && gap < if next.is_some() { ROUGH_GAP } else { FINE_GAP * f64::from(*binds) };
+        tracing::debug!(round, relaxed.value, gap, overload, is_spent, "relaxed");
+        self.known.root.split = decision(map, prices, &relaxed).ok().flatten().or(self.known.root.split);
+        let is_news = std::mem::replace(&mut self.seen, if is_spent { Cost::MAX } else { cost }) > cost;
+        let needs_more = *binds && !is_spent && (next.is_none() || pool.best.is_none());
+        pool.guide = Some(relaxed.forest);
+        match next {
+            _ if !is_spent => {}
+            Some(next) => rounds.go_on(next),
+            None => self.end_pricing(round, threads),
+        }
         if is_news || has_ended {
-            self.turn(Effort::Quick, if is_spent { threads } else { threads.div_ceil(4) }, context)?;
-        } else if self.binds && !is_spent && (next.is_none() || self.pool.best.is_none()) {
-            self.turn(Effort::Thorough, threads.div_ceil(2), context)?;
+            self.begin_turn(Effort::Quick, if is_spent { threads } else { threads.div_ceil(4) })?;
+        } else if needs_more {
+            self.begin_turn(Effort::Thorough, threads.div_ceil(2))?;
         }
-        self.mending += since.elapsed();
-        let next = next.filter(|_| !self.is_closed());
-        Ok(is_spent.then(|| next.map_or(Stage::Improving, |next| Stage::Waiting(next, None))))
+        Ok(())
     }
 
-    fn improve(&mut self, threads: usize, context: &mut dyn Context) -> Result<Option<Stage>, Failure> {
-        let (before, is_small) = (self.cost(), self.map.site_count() <= MOST_SEARCHED_SITES);
-        let has_done = self.idle_turns >= IDLE_TURNS && is_small || !self.binds;
-        if self.pool.best.is_some() && (has_done || self.is_closed()) {
-            return Ok(Some(Stage::Over));
-        }
-        let nearest = self.pool.overload(&self.map);
-        self.turn(Effort::Thorough, threads, context)?;
-        let has_gained = self.cost() < before || self.pool.overload(&self.map) < nearest;
-        self.idle_turns = if has_gained { 0 } else { self.idle_turns + u32::from(!context.wants_pause()) };
-        if self.pool.best.is_none() && self.idle_turns >= TURNS_FOR_A_PLAN {
-            self.pool.best = self.any_plan(if is_small { NODES_FOR_A_PLAN } else { 0 }, context)?;
-        }
-        Ok(None)
+    fn end_pricing(&mut self, rounds: u32, threads: usize) {
+        (self.work.stage, self.work.per_round) =
+            (Stage::Improving, self.work.spent * threads as u32 / rounds);
     }
 
-    /// The engine searches only from a plan. `None` if it was interrupted.
-    fn any_plan(&self, nodes: u32, outer: &dyn Context) -> Result<Option<Forest>, Failure> {
-        let (map, mut open, mut found) = (&*self.map, vec![Vec::new()], Lacking(Cheapest::default()));
-        for _ in 0..nodes {
-            let Some(code) = open.pop() else { break };
-            if let Expansion::Split(decision) = expand(map, &code, &self.bound.node, &mut found)?.0 {
-                open.extend([decision.complement(), decision].map(|own| [&code[..], &[own]].concat()));
-            }
-            if found.0.best.is_some() || outer.interrupted() {
-                return Ok(found.0.best.and_then(|best| Forest::decode(map, &best.bytes)));
-            }
-        }
-        let overloads = Vec::from_iter(self.pool.nearest.iter().flat_map(|own| own.overloads(map)));
-        let roots = Vec::from_iter(overloads.iter().map(|own| map.exchanges[own.0].root));
-        Err(Failure(format!(
-            "{} the capacities, since two exchanges share no cable. The nearest has {} premises too many, at {}",
-            if open.is_empty() { "no plan keeps" } else { "no plan was found that keeps" },
-            self.pool.overload(map),
-            map.names(&roots),
-        )))
-    }
-
-    /// `None` while there is no plan.
-    fn blueprint(&self) -> Result<Option<Vec<u8>>, Failure> {
-        let at_work = match &self.stage {
-            Stage::Waiting(prices, checkpoint) => Some((prices.node.clone(), checkpoint.clone())),
-            Stage::Relaxing(prices, relaxation, _) => Some((prices.node.clone(), relaxation.checkpoint())),
-            Stage::Over => None,
-            // A draft must differ from a plan, and its successor needs a tree to follow.
-            Stage::Fresh | Stage::Improving => Some((self.bound.node.clone(), None)),
+    fn improve(&mut self, threads: usize) -> Result<(), Failure> {
+        let Work { idle_turns, binds, .. } = self.work;
+        let has_done = match self.pool.best {
+            Some(_) => !binds || idle_turns >= IDLE_TURNS && self.is_small(),
+            None => idle_turns >= TURNS_FOR_A_PLAN && self.is_small(),
         };
-        let best = self.pool.best.as_ref().map(|best| best.solution(&self.map));
-        best.map(|best| Blueprint { best, bound: self.bound.clone(), at_work }.encode()).transpose()
+        if has_done || self.is_closed()? {
+            self.work.stage = Stage::Searching(Frontier::default());
+            return Ok(());
+        }
+        self.begin_turn(Effort::Thorough, threads)
     }
 
-    fn put_aside(&mut self) {
-        self.stage = match std::mem::replace(&mut self.stage, Stage::Over) {
-            Stage::Relaxing(prices, relaxation, _) => Stage::Waiting(prices, relaxation.checkpoint()),
-            other => other,
-        };
-    }
-}
-
-/// A context with no solution at first, in which a node that holds none closes.
-struct Lacking(Cheapest);
-
-impl Context for Lacking {
-    fn cutoff(&self) -> Cost {
-        self.0.cutoff().min(TOO_DEAR)
+    fn search(&mut self, threads: usize, context: &mut dyn Context) -> Result<(), Failure> {
+        let Work { stage: Stage::Searching(frontier), per_round, .. } = &mut self.work else { return Ok(()) };
+        let has_long_nodes = *per_round >= self.map.long_node && self.known.count() < MOST_KNOWN_NODES;
+        let may_begin = self.pool.best.is_none() || has_long_nodes && context.helpers() == 0;
+        if frontier.advance((&self.map, &mut self.known), (threads, may_begin), context)? {
+            self.work.stage = Stage::Over;
+        }
+        Ok(())
     }
 
-    fn best(&self) -> Option<Arc<search::Solution>> {
-        self.0.best()
+    /// About a moment's work.
+    fn step(&mut self, threads: usize, context: &mut dyn Context) -> Result<(), Failure> {
+        if let Some(turn) = &self.turn {
+            self.work.stage.rounds().into_iter().filter_map(Rounds::begun).for_each(|own| own.grant(threads));
+            match turn.wait_for(MOMENT)? {
+                Some(found) => self.end_turn(found),
+                None => _ = self.read_bound(MOMENT / 100, context)?,
+            }
+            return Ok(());
+        }
+        match self.work.stage {
+            _ if !self.work.is_mended => self.begin_turn(Effort::Quick, threads),
+            Stage::Fresh => {
+                self.known.root.node = ExchangeNode { covers: covers(&self.map)?, ..ExchangeNode::default() };
+                self.work.stage =
+                    Stage::Pricing(Rounds::new(Prices::new(self.known.root.node.clone())).into());
+                Ok(())
+            }
+            Stage::Pricing(_) => self.price(threads, context),
+            Stage::Improving => self.improve(threads),
+            Stage::Searching(_) => self.search(threads, context),
+            Stage::Over => Ok(()),
+        }
     }
 
-    fn offer(&mut self, solution: search::Solution) {
-        self.0.offer(solution);
+    fn pause(&mut self, is_enough: &dyn Fn() -> bool) {
+        self.turn.iter().for_each(|turn| turn.pause(true));
+        let mut begun = Vec::from_iter(self.work.stage.rounds().into_iter().filter_map(Rounds::begun));
+        begun.iter_mut().for_each(|own| own.grant(0));
+        begun.iter().for_each(|own| own.await_pause(is_enough));
     }
 
-    fn raise_bound(&mut self, _bound: Cost) {}
+    fn draft(&mut self, context: &mut dyn Context) -> Result<Vec<u8>, Failure> {
+        self.read_bound(Duration::ZERO, context)?;
+        if matches!(self.work.stage, Stage::Searching(_)) {
+            let open = self.known.all_open(self.map.target(context)?);
+            self.show(open.iter().map(|own| own.bound).min().unwrap_or(0), context)?;
+        }
+        let (Pool { best, guide, nearest, .. }, map) = (&self.pool, &*self.map);
+        let guides = [guide, nearest].map(|own| Some(own.as_ref()?.bitmap(map).into()));
+        let best = best.as_ref().map(|own| own.solution(map));
+        let draft = blueprint::encode(best.as_ref(), &self.known, Some((&self.work, &guides)))?;
+        self.timer.on_draft(&draft);
+        Ok(draft)
+    }
 
-    fn interrupted(&self) -> bool {
-        false
+    fn conclude(&mut self) -> Result<Presolved, Failure> {
+        if let Some(best) = &self.pool.best {
+            return blueprint::encode(Some(&best.solution(&self.map)), &self.known, None)
+                .map(Presolved::Plan);
+        } else if self.map.ceiling()?.is_none() {
+            return Err(Failure(
+                "cost overflow: no plan that keeps the capacities costs less than 2^60 units".into(),
+            ));
+        }
+        let mut records = framed(&Record::Exchanges(ExchangeRecord::NoPlan))?;
+        let target = self.map.target(&search::Cheapest::default())?;
+        records.extend(self.known.closing_records(target).flatten());
+        _ = self.map.refutation.set(records);
+        Ok(Presolved::Infeasible)
     }
 }
 
 impl search::Presolver for Presolver {
     fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
+        self.turn.iter().for_each(|turn| turn.pause(false));
+        self.exchange(context);
         loop {
+            let (began, was_mending) = (Instant::now(), self.turn.is_some());
+            self.step(threads.max(*context.threads().start()), context)?;
             self.exchange(context);
-            let threads = threads.max(*context.threads().start());
-            let next = match &mut self.stage {
-                Stage::Fresh => Some(self.begin(threads, context)?),
-                Stage::Waiting(prices, checkpoint) => {
-                    let (hint, node) =
-                        (self.pool.guide.as_ref().or(self.pool.best.as_ref()), prices.node.clone());
-                    let relaxation =
-                        Relaxation::start(&self.map, node, hint, (threads, self.seed), checkpoint.take())?;
-                    self.rounds += 1;
-                    Some(Stage::Relaxing(prices.clone(), relaxation.into(), Cost::MAX))
-                }
-                Stage::Relaxing(_, own, _) if 2 * own.threads <= threads => {
-                    self.put_aside();
-                    None
-                }
-                Stage::Relaxing(..) => self.relax(threads, context)?,
-                Stage::Improving => self.improve(threads, context)?,
-                Stage::Over => None,
-            };
-            if let Some(next) = next {
-                self.stage = next;
+            let took = began.elapsed();
+            (self.spent, self.work.spent) = (self.spent + took, self.work.spent + took);
+            self.mending += took * u32::from(was_mending);
+            self.timer.add(took);
+            if matches!(self.work.stage, Stage::Over) {
+                return self.conclude().map(Slice::Done);
             }
-            if context.wants_pause() {
-                self.put_aside();
+            let (is_pausing, since) = (context.wants_pause(), Instant::now());
+            let is_due = self.timer.is_due(is_pausing);
+            if context.interrupted() {
+                self.pause(&|| true);
+                let has_plan = self.pool.best.is_some() && !is_pausing;
+                return Ok(if has_plan {
+                    Slice::Done(Presolved::Plan(self.draft(context)?))
+                } else {
+                    Slice::Paused
+                });
+            } else if is_pausing {
+                self.pause(&|| context.interrupted() || is_due && since.elapsed() > LAST_REPORTS);
+            }
+            if is_due {
+                return self.draft(context).map(Slice::Draft);
+            } else if is_pausing {
                 return Ok(Slice::Paused);
-            } else if context.interrupted() || matches!(self.stage, Stage::Over) {
-                self.put_aside();
-                return Ok(self
-                    .blueprint()?
-                    .map_or(Slice::Paused, |plan| Slice::Done(Presolved::Plan(plan))));
-            } else if self.drafted.elapsed() > DRAFT_PAUSE
-                && let Some(draft) = self.blueprint()?
-            {
-                self.drafted = Instant::now();
-                return Ok(Slice::Draft(draft));
             }
         }
     }
 
     fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
-        let Blueprint { best, bound, at_work } = Blueprint::decode(draft)?;
-        if best.cost < self.cost() {
-            self.pool.best = Some(Forest::decode(&self.map, &best.bytes).ok_or_else(foreign)?);
+        let Blueprint { best, known, work } = blueprint::decode(draft)?;
+        if let Some(best) = best.filter(|best| best.cost < self.cost) {
+            let forest = Forest::decode(&self.map, &best.bytes).ok_or_else(foreign)?;
+            (self.cost, self.pool.best) = (forest.cost(&self.map), Some(forest));
         }
-        if let (Stage::Fresh, Some((node, checkpoint))) = (&self.stage, at_work) {
-            self.stage = Stage::Waiting(Prices::new(node), checkpoint);
-        }
-        if bound.receipt().claim() > self.bound.receipt().claim() {
-            self.bound = bound;
+        let is_ahead = |own: &Work| own.spent > self.work.spent || self.work.spent.is_zero();
+        if let Some((work, guides)) = work.filter(|own| is_ahead(&own.0)) {
+            [self.pool.guide, self.pool.nearest] = guides.map(|own| Forest::of_bitmap(&self.map, &own?));
+            (self.known, self.work, self.turn, self.seen) = (known, work, None, Cost::MAX);
+            // Its turns must not repeat those of the last life.
+            self.pool.reseed(self.work.spent.as_nanos() as u64);
+        } else if known.root.receipt().claim() > self.known.root.receipt().claim() {
+            self.known.root = known.root;
         }
         Ok(())
     }

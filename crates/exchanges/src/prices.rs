@@ -7,10 +7,11 @@ use crate::tuning::{LEAST_RISE, SURCHARGE_EDGES, SURCHARGE_SHARE};
 use proof::exchanges::{Row, row};
 use proof::format::{CapacityCover, ExchangeNode};
 use search::{Cost, Failure};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use steiner::graph::{TOO_DEAR, Vertex};
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Prices {
     pub node: ExchangeNode,
     /// For an edge, the last surcharge that was too low, and the last that was too high.
@@ -21,7 +22,7 @@ pub struct Prices {
     tangents: [Option<Tangent>; 2],
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Tangent {
     price: f64,
     value: f64,
@@ -48,17 +49,16 @@ impl Prices {
         Self { node, surcharges: BTreeMap::new(), cover: 0, tangents: [None; 2] }
     }
 
-    pub fn are_none(&self) -> bool {
-        self.node.surcharges.is_empty() && !self.has_priced_cover()
-    }
-
     pub fn has_priced_cover(&self) -> bool {
         self.node.covers.iter().any(|own| own.price > 0)
     }
 
-    pub fn clear(&mut self) {
-        self.node.surcharges.clear();
-        self.node.covers.iter_mut().for_each(|own| own.price = 0);
+    /// `None` if they are all 0 already.
+    pub fn cleared(&self) -> Option<Self> {
+        let mut own = self.clone();
+        own.node.surcharges.clear();
+        own.node.covers.iter_mut().for_each(|own| own.price = 0);
+        (own.node != self.node).then_some(own)
     }
 
     pub fn choice(&self, candidate: usize) -> Option<bool> {

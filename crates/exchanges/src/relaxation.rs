@@ -3,20 +3,28 @@
 use crate::forest::Forest;
 use crate::map::{Kind, Map, NONE, rejected};
 use crate::tuning::PATIENCE;
-use local::{Checkpoint, Options, Run};
+use local::{Nested, Options, SavedNested};
 use proof::exchanges::Relaxation as Text;
 use proof::format::{ExchangeNode, ExchangeRecord, Record};
-use search::{Archive, Cost, Failure, Instance as _, Receipt, Tape};
+use search::{Cost, Failure, Instance as _, Receipt};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
 use steiner::graph::Vertex;
 
 pub struct Relaxation {
     pub node: ExchangeNode,
-    pub threads: usize,
+    cap: Option<Cost>,
+    threads: usize,
     text: Text,
     file: Arc<steiner::Instance>,
-    run: Run,
-    proof: Option<(Archive, Tape)>,
+    run: Nested,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    pub run: SavedNested,
+    pub cap: Option<Cost>,
 }
 
 /// One of its trees, in the map's own terms.
@@ -29,43 +37,58 @@ pub struct Relaxed {
 }
 
 impl Relaxation {
+    /// If its trees are too dear to count, it does without the edges that cost the `cutoff` or more.
     pub fn start(
         map: &Map,
         node: ExchangeNode,
-        hint: Option<&Forest>,
+        (hint, cutoff): (Option<&Forest>, Cost),
         (threads, seed): (usize, u64),
-        checkpoint: Option<Checkpoint>,
+        saved: Option<Saved>,
     ) -> Result<Self, Failure> {
-        let mut text = Text::new(&*map.checker()?, &node).map_err(rejected)?;
-        let ends = |forest: &Forest| {
-            steiner::format::start::write(forest.edges().map(|edge| map.ends(edge).map(|end| end + 1)))
+        let read = |cap: Option<Cost>| {
+            let mut text = Text::new(&*map.checker()?, &node, cap).map_err(rejected)?;
+            let ends = |forest: &Forest| {
+                steiner::format::start::write(forest.edges().map(|edge| map.ends(edge).map(|end| end + 1)))
+            };
+            let mut bytes = hint.filter(|_| text.layers.is_empty()).map(ends).unwrap_or_default();
+            bytes.extend(std::mem::take(&mut text.text).into_bytes());
+            let mut settings = map.file.settings();
+            (settings.rounding, settings.accepted_tolls) = (None, 0);
+            let file = steiner::Instance::parse(&bytes, settings)
+                .map_err(|error| Failure(format!("the relaxation cannot be solved: {}", error.fault)))?;
+            Ok::<_, Failure>((text, Arc::new(file), cap))
         };
-        let mut bytes = hint.filter(|_| text.layers.is_empty()).map(ends).unwrap_or_default();
-        bytes.extend(std::mem::take(&mut text.text).into_bytes());
-        let mut settings = map.file.settings();
-        (settings.rounding, settings.accepted_tolls) = (None, 0);
-        let file = steiner::Instance::parse(&bytes, settings).map(Arc::new);
-        let file = file.map_err(|error| Failure(format!("the relaxation cannot be solved: {error}")))?;
-        let proof = map.is_certifying().then(Archive::in_memory);
-        let (options, archive) =
-            (Options { threads, seed, time_limit: None }, proof.as_ref().map(|own| own.0.clone()));
-        let checkpoint = checkpoint.filter(|_| proof.is_none());
-        let run =
-            Run::new(Arc::new(areas::Divisible::new(file.clone())), &options, None, archive, checkpoint)?;
-        Ok(Self { node, threads, text, file, run, proof })
+        let ((text, file, cap), saved) = match saved {
+            Some(Saved { run, cap }) => (read(cap)?, Some(run)),
+            None => (read(None).or_else(|_| read(Some(cutoff)))?, None),
+        };
+        let (instance, options) =
+            (Arc::new(areas::Divisible::new(file.clone())), Options { threads, seed, time_limit: None });
+        let run = Nested::new(instance, &options, map.is_certifying(), saved)?;
+        Ok(Self { node, cap, threads, text, file, run })
     }
 
-    /// For a moment. Returns whether it has ended.
-    pub fn wait(&self) -> Result<bool, Failure> {
-        match self.run.wait() {
+    /// With none it pauses.
+    pub fn grant(&mut self, threads: usize) {
+        if std::mem::replace(&mut self.threads, threads) != threads {
+            self.run.grant(threads);
+        }
+    }
+
+    pub fn await_pause(&self, is_enough: &dyn Fn() -> bool) {
+        self.run.await_pause(is_enough);
+    }
+
+    /// Returns whether it has ended.
+    pub fn wait(&self, moment: Duration) -> Result<bool, Failure> {
+        match self.run.wait_for(moment) {
             true => self.run.finish(PATIENCE, || false).map(|()| true),
             false => Ok(false),
         }
     }
 
-    /// A certificate's fragments do not travel with it, so such a solve begins again.
-    pub fn checkpoint(&self) -> Option<Checkpoint> {
-        self.proof.is_none().then(|| self.run.checkpoint())
+    pub fn save(&self) -> Saved {
+        Saved { run: self.run.save(), cap: self.cap }
     }
 
     pub fn receipt(&self) -> Result<Receipt, Failure> {
@@ -109,10 +132,12 @@ impl Relaxation {
 
     /// The node as it stands in a certificate, if one is wanted and it has ended.
     pub fn record(&self, is_wanted: &dyn Fn() -> bool) -> Result<Option<Vec<u8>>, Failure> {
-        let Some((archive, tape)) = &self.proof else { return Ok(None) };
-        let Some(mut proof) = self.run.preamble(is_wanted)? else { return Ok(None) };
-        proof.extend(tape.since(archive.start()));
-        framed(&Record::Exchanges(ExchangeRecord::Node(self.node.clone(), proof))).map(Some)
+        let Some(proof) = self.run.certificate(is_wanted)? else { return Ok(None) };
+        let record = match self.cap {
+            Some(cap) => ExchangeRecord::CappedNode(self.node.clone(), proof, cap),
+            None => ExchangeRecord::Node(self.node.clone(), proof),
+        };
+        framed(&Record::Exchanges(record)).map(Some)
     }
 }
 

@@ -54,11 +54,16 @@ pub const MENDING_SHARE: f64 = 0.3;
 pub const IDLE_TURNS: u32 = 6;
 /// It would never close a binding capacity on more sites. The turns then go on.
 pub const MOST_SEARCHED_SITES: usize = 1000;
-/// With no plan after so many turns, and on a small map so many nodes, the job fails.
+/// With no plan after so many turns in vain, a small map is searched for one.
 pub const TURNS_FOR_A_PLAN: u32 = 30;
-pub const NODES_FOR_A_PLAN: u32 = 5000;
-/// The least time between drafts.
-pub const DRAFT_PAUSE: Duration = Duration::from_secs(10);
+/// If a relaxation takes one thread longer, and no other machine would help, presolve searches so many nodes itself.
+/// The engine would lose each that is under way at a stop.
+pub const LONG_NODE: Duration = Duration::from_secs(1);
+pub const MOST_KNOWN_NODES: usize = 2000;
+/// Between two looks at the engine's orders.
+pub const MOMENT: Duration = Duration::from_millis(40);
+/// A draft at a pause waits so long for the plain solver's last reports.
+pub const LAST_REPORTS: Duration = Duration::from_millis(50);
 /// For the plain solver's workers to report.
 pub const PATIENCE: Duration = Duration::from_millis(500);
 /// The relaxation's text, and the plain solver's copy of the graph.

@@ -4,12 +4,14 @@
 //! [`Threads`] and a clock.
 
 mod checkpoint;
+mod nested;
 mod options;
 mod proving;
 mod run;
 mod threads;
 
 pub use checkpoint::Checkpoint;
+pub use nested::{Nested, SavedNested};
 pub use options::Options;
 pub use proving::{certify, certify_afresh, fill_gaps, search_gaps};
 pub use run::Run;

@@ -64,7 +64,9 @@ pub fn fill_gaps(
     let mut last = None;
     while archive.trouble().is_none() {
         let now = covered();
-        let is_whole = now.iter().all(Trie::is_finished);
+        // That nothing costs less than 0 needs no proof, and gets none.
+        let is_whole =
+            now.iter().zip(&*ledgers).all(|(own, ledger)| own.is_finished() || ledger.best().cost == 0);
         if !is_whole && !is_wanted() {
             break;
         } else if last.as_ref() == Some(&now) {

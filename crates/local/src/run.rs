@@ -11,6 +11,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 const WATCH_EVERY: Duration = Duration::from_millis(50);
+const WATCH_PAUSE_EVERY: Duration = Duration::from_millis(3);
 
 /// One solve. Dropping it stops its workers, and does not wait for them.
 pub struct Run {
@@ -74,7 +75,7 @@ impl Run {
     }
 
     /// Works on so many threads for as long as it `is_wanted`, and then pauses with nothing lost, which takes as long as
-    /// the workers' present steps do. It may be called again, unless it was `interrupted`.
+    /// the workers' present steps do. If it is `interrupted` it does not wait for those.
     pub fn work(
         &self,
         threads: usize,
@@ -84,12 +85,22 @@ impl Run {
         self.host.grant(threads);
         while !self.wait() && !interrupted() && is_wanted() {}
         self.host.grant(0);
-        while !self.host.lock().threads.is_idle() && !interrupted() && !self.wait() {}
+        self.await_pause(interrupted);
         let mut state = self.host.lock();
         if state.threads.is_idle() {
             state.threads = Threads::default();
         }
         state.failure()
+    }
+
+    /// It goes on with so many threads. With none it pauses at the end of its workers' present steps, with nothing lost.
+    pub fn grant(&self, threads: usize) {
+        self.host.grant(threads);
+    }
+
+    /// For a run that has been granted no threads.
+    pub fn await_pause(&self, is_enough: &dyn Fn() -> bool) {
+        while !self.host.lock().threads.is_idle() && !is_enough() && !self.wait_for(WATCH_PAUSE_EVERY) {}
     }
 
     /// The same as [`Run::finish`], but it waits for no solution, and for as long as its workers take to stop.
@@ -101,8 +112,12 @@ impl Run {
 
     /// Keeps the time for a moment. Returns whether the run is over.
     pub fn wait(&self) -> bool {
+        self.wait_for(WATCH_EVERY)
+    }
+
+    pub fn wait_for(&self, moment: Duration) -> bool {
         let (host, mut state) = (&self.host, self.host.lock());
-        let until = host.started.elapsed() + WATCH_EVERY;
+        let until = host.started.elapsed() + moment;
         while !state.is_over() && host.started.elapsed() < until {
             let rest = until.min(state.lone.next_tick()).saturating_sub(host.started.elapsed());
             state = host.is_over.wait_timeout(state, rest).unwrap_or_else(PoisonError::into_inner).0;

@@ -85,6 +85,7 @@ pub(crate) fn with_trees(mut answer: Answer, trees: &Trees, loaded: &Loaded) -> 
     }
     if let Some(instance) = loaded.file() {
         answer.notes = instance.notes().to_vec();
+        answer.notes.extend(why_no_plan(&answer, instance));
         // Trees that tie after rounding differ in the file's numbers, and a certificate may be about any of them.
         let best = trees.best.as_ref().filter(|_| answer.status == api::Status::OptimalRounded);
         let best = best.and_then(|best| loaded.stated_edges(best)).map(|own| shown_edges(instance, own));
@@ -116,6 +117,18 @@ pub fn with_numbers(answer: Answer, view: &JobView, loaded: &Loaded) -> Option<(
     });
     let (hash, notes) = (loaded.hash(), instance.notes().to_vec());
     Some((Answer { instance: hash, notes, edges: Some(Vec::new()), ..answer }, Some(edges)))
+}
+
+fn why_no_plan(answer: &Answer, instance: &steiner::Instance) -> Option<String> {
+    let has_capacities = instance.exchanges().is_some_and(|terms| !terms.capacities.is_empty());
+    let why = match answer.status {
+        api::Status::Infeasible => {
+            "No plan keeps the capacities, though they add up: two exchanges share no cable."
+        }
+        api::Status::Failed => return None,
+        _ => "No plan within the capacities has been found yet. More time or a start may give one.",
+    };
+    (answer.cost.is_none() && has_capacities && instance.is_feasible()).then(|| why.into())
 }
 
 pub(crate) fn resumes(options: &JobOptions) -> Option<String> {

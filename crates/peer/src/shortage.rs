@@ -37,6 +37,11 @@ pub fn watch() {
     });
 }
 
+/// Under a limit of the process's own, that is for want of its stack. By now the work that failed has freed some.
+pub fn on_refused_thread() {
+    IS_SHORT.fetch_or(of_process().is_some(), Relaxed);
+}
+
 /// It stays so.
 pub fn is_short() -> bool {
     IS_SHORT.load(Relaxed) || !has_room_for(0)

@@ -48,9 +48,9 @@ pub fn for_passes(record: &Record) -> u64 {
         Record::Rings(RingRecord::Node { prices, .. }) => {
             BYTES_PER_PASS + BYTES_PER_COVER_PASS * prices.iter().map(|own| ring_rows(&own.0)).sum::<u64>()
         }
-        Record::Exchanges(ExchangeRecord::Plan(_)) => BYTES_PER_PASS,
+        Record::Exchanges(ExchangeRecord::Plan(_) | ExchangeRecord::NoPlan) => BYTES_PER_PASS,
         // Each choice may add a layer.
-        Record::Exchanges(ExchangeRecord::Node(node, _)) => {
+        Record::Exchanges(ExchangeRecord::Node(node, _) | ExchangeRecord::CappedNode(node, ..)) => {
             BYTES_PER_PASS * (1 + node.code.len() + node.covers.len()) as u64
         }
         Record::Reductions { steps, .. } => steps.iter().map(for_step).sum(),

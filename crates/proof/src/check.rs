@@ -79,8 +79,7 @@ impl<'a> Certificate<'a> {
                 return Ok(Proved::Optimum(optimum + instance.offset()));
             }
             if instance.terms().is_some() && instance.is_feasible() {
-                let optimum = optimum_with_terms(instance, &mut records, threads)?;
-                return Ok(Proved::Optimum(optimum + instance.offset()));
+                return proved_with_terms(instance, &mut records, threads);
             }
             ensure!(!instance.is_feasible(), "the claim: the terminals can be joined");
             return Ok(Proved::Infeasible);
@@ -171,18 +170,28 @@ fn optimum_of_text(file: &str, mut proof: &[u8]) -> Checked<Option<Cost>> {
     })
 }
 
-fn optimum_with_terms(instance: &Instance, records: &mut Records, threads: usize) -> Checked<Cost> {
-    let Some(Record::Exchanges(ExchangeRecord::Plan(edges))) = records.next_decoded()? else {
-        return Err(rejection!("the claim: the terminals can be joined"));
+/// With no plan, its nodes must show that there is none.
+fn proved_with_terms(instance: &Instance, records: &mut Records, threads: usize) -> Checked<Proved> {
+    let (target, proved) = match records.next_decoded()? {
+        Some(Record::Exchanges(ExchangeRecord::Plan(edges))) => {
+            let cost = exchanges::cost_of(instance, &edges).map_err(|why| why.at("the claim"))?;
+            (cost, Proved::Optimum(cost + instance.offset()))
+        }
+        Some(Record::Exchanges(ExchangeRecord::NoPlan)) => {
+            (exchanges::ceiling(instance)?, Proved::Infeasible)
+        }
+        _ => return Err(rejection!("the claim: the terminals can be joined")),
     };
-    let cost = exchanges::cost_of(instance, &edges).map_err(|why| why.at("the claim"))?;
-    refute_all(records, threads, cost, |record| {
-        let Record::Exchanges(ExchangeRecord::Node(node, proof)) = record else {
-            return Err(rejection!("it is out of order"));
+    refute_all(records, threads, target, |record| {
+        let (node, proof, cap) = match record {
+            Record::Exchanges(ExchangeRecord::Node(node, proof)) => (node, proof, None),
+            Record::Exchanges(ExchangeRecord::CappedNode(node, proof, cap)) => (node, proof, Some(cap)),
+            _ => return Err(rejection!("it is out of order")),
         };
-        let relaxation = exchanges::Relaxation::new(instance, &node)?;
+        let relaxation = exchanges::Relaxation::new(instance, &node, cap)?;
         Ok(vec![(node.code, relaxation.add_up(optimum_of_text(&relaxation.text, &proof)?))])
-    })
+    })?;
+    Ok(proved)
 }
 
 fn optimum_with_rings(map: &Trenches, records: &mut Records, threads: usize) -> Checked<Cost> {

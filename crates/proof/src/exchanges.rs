@@ -30,6 +30,7 @@ pub struct Relaxation {
     /// The edges of the gates that it counts as laid. Their plots are roots there.
     pub opened: Vec<Ends>,
     constant: i128,
+    cap: Option<Cost>,
     place: Place,
 }
 
@@ -56,6 +57,19 @@ pub fn cost_of(file: &Instance, plan: &[Ends]) -> Checked<Cost> {
     terms.ensure_kept(plan, &number)?;
     ensure!(cost < MAX_COST, "the plan costs too much");
     Ok(cost)
+}
+
+/// More than all edges and prizes together. No plan costs so much, so a node with this bound has none.
+pub fn ceiling(file: &Instance) -> Checked<Cost> {
+    let (sites, _) = parts(file)?;
+    let sum = sites
+        .edges
+        .iter()
+        .map(|own| &own.1)
+        .chain(sites.prizes.values())
+        .fold(1, |sum, &own| own.saturating_add(sum));
+    ensure!(sum <= MAX_COST, "the costs are too large to show that there is no plan");
+    Ok(sum)
 }
 
 /// A sum of whole terms that are rounded up reaches its need rounded up (Chvátal and Gomory).
@@ -152,7 +166,9 @@ fn priced(file: &Instance, node: &ExchangeNode) -> Checked<(Vec<i128>, BTreeMap<
 }
 
 impl Relaxation {
-    pub fn new(file: &Instance, node: &ExchangeNode) -> Checked<Self> {
+    /// It lacks the edges that cost the `cap` or more. A plan with one of those costs as much, so it shows no higher bound.
+    pub fn new(file: &Instance, node: &ExchangeNode, cap: Option<Cost>) -> Checked<Self> {
+        let is_cheap = |cost: Cost| cap.is_none_or(|cap| cost < cap);
         let (sites, terms) = parts(file)?;
         let (choices, count) = (Choices::of(&node.code, sites, terms)?, sites.vertex_count);
         let (mut openings, prizes, mut constant) = priced(file, node)?;
@@ -175,7 +191,7 @@ impl Relaxation {
         };
 
         let (mut edges, surcharges) = (Vec::new(), BTreeMap::from_iter(node.surcharges.iter().copied()));
-        for &(ends, mut cost) in &sites.edges {
+        for &(ends, mut cost) in sites.edges.iter().filter(|edge| is_cheap(edge.1)) {
             if let Some(&number) =
                 ends.into_iter().filter_map(special).find_map(|own| terms.grounds.get(&own))
             {
@@ -190,9 +206,10 @@ impl Relaxation {
             edges.extend(own.map(|layer| (ends.map(|end| copy(end, layer)), cost.min(MAX_COST))));
         }
         let (mut roots, mut opened) = (sites.roots.clone(), Vec::new());
-        for (number, &Candidate { gate, plot, .. }) in terms.candidates.iter().enumerate() {
+        for (number, &Candidate { gate, plot, cost }) in terms.candidates.iter().enumerate() {
             match (choices.opens.get(&number), openings[number]) {
                 (Some(false), _) => {}
+                (None, _) if !is_cheap(cost) => {}
                 (None, cost @ 1..) => {
                     edges.push(([gate, plot].map(|end| copy(end, only[&gate])), cost as Cost))
                 }
@@ -240,7 +257,7 @@ impl Relaxation {
         groups.iter().for_each(|group| _ = writeln!(text, "G {group}"));
         let place =
             node.code.iter().fold(root(file), |place, &(variable, holds)| place.child(variable, holds));
-        Ok(Self { text: text + "END\nEOF\n", layers: choices.layers, opened, constant, place })
+        Ok(Self { text: text + "END\nEOF\n", layers: choices.layers, opened, constant, cap, place })
     }
 
     /// For a bound that the checker has passed on the trees of `relaxed`, which was read from its text.
@@ -251,6 +268,7 @@ impl Relaxation {
 
     /// A bound on the node's plans, from one on those of its text. That is `None` if it has no plan.
     pub fn add_up(&self, bound: Option<Cost>) -> Cost {
-        bound.map_or(MAX_COST, |own| (self.constant + i128::from(own)).clamp(0, MAX_COST.into()) as Cost)
+        let most = self.cap.map_or(MAX_COST, |cap| cap.min(MAX_COST));
+        bound.map_or(most, |own| (self.constant + i128::from(own)).clamp(0, most.into()) as Cost)
     }
 }

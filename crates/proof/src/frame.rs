@@ -6,9 +6,10 @@ use crate::format::{Record, items};
 use crate::rejection::{ensure, rejection};
 use std::io::{self, Read};
 
-pub const MAGIC: &[u8; 16] = b"gridwise proof 5";
+pub const MAGIC: &[u8; 16] = b"gridwise proof 6";
 /// Each version has only added to the one before.
-const EARLIER_MAGICS: [&[u8]; 3] = [b"gridwise proof 2", b"gridwise proof 3", b"gridwise proof 4"];
+const EARLIER_MAGICS: [&[u8]; 4] =
+    [b"gridwise proof 2", b"gridwise proof 3", b"gridwise proof 4", b"gridwise proof 5"];
 
 /// The most that a record may take, compressed or not.
 pub const MAX_RECORD_BYTES: u64 = 1 << 30;

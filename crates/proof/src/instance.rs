@@ -49,13 +49,14 @@ impl Instance {
             counted.map_err(|why| why.at("the file"))?;
         let (routes, rings) = (routes.map(Arc::new), rings.map(Arc::new));
         let instance = Self { hash, routes, rings, terms, places, kept, ..Self::default() };
-        if sites.are_plain() && instance.terms.is_none() {
-            let Sites { vertex_count, edges, required, .. } = sites;
-            let terminals = required.into_iter().collect();
-            let plain = Plain { vertex_count, edges, terminals, ..Plain::default() };
-            return Ok(Self { plain: plain.into(), ..instance });
+        if !sites.are_plain() {
+            return Ok(Self { sites: Some(sites), ..instance });
         }
-        Ok(Self { sites: Some(sites), ..instance })
+        let written = instance.terms.is_some().then(|| sites.clone());
+        let Sites { vertex_count, edges, required, .. } = sites;
+        let plain =
+            Plain { vertex_count, edges, terminals: required.into_iter().collect(), ..Plain::default() };
+        Ok(Self { sites: written, plain: plain.into(), ..instance })
     }
 
     /// Its edges are sorted, lower end first, without loops, and only the cheapest of parallel ones.
@@ -69,7 +70,14 @@ impl Instance {
     #[must_use]
     pub fn without_penalties(self) -> Self {
         let differs = |own: &Plain| own.offset != self.plain().offset || own.edges != self.plain().edges;
-        match self.sites.as_ref().and_then(Sites::without_penalties).map(tidied).filter(differs) {
+        match self
+            .sites
+            .as_ref()
+            .filter(|own| !own.are_plain())
+            .and_then(Sites::without_penalties)
+            .map(tidied)
+            .filter(differs)
+        {
             Some(plain) => Self {
                 hash: self.hash_without_penalties(),
                 plain: plain.into(),
@@ -106,6 +114,10 @@ impl Instance {
         self.rings.as_ref()
     }
 
+    pub fn has_capacities(&self) -> bool {
+        self.terms.as_ref().is_some_and(|terms| !terms.capacities.is_empty())
+    }
+
     pub(crate) fn terms(&self) -> Option<&Terms> {
         self.terms.as_ref()
     }
@@ -128,9 +140,10 @@ impl Instance {
     pub fn parse_cost(&self, text: &str) -> Checked<Cost> {
         let text = text.to_ascii_lowercase();
         let number = text::number(&text)?;
-        let cost = number.in_units(self.places) + self.offset();
+        let cost = number.in_units(self.places);
         ensure!(-number.1 <= self.places && cost < MAX_COST, "a cost does not fit the file's units");
-        Ok(cost)
+        // A rule's plan pays no tolls, so it may fit where its tree would not.
+        Ok(cost + self.offset())
     }
 
     /// What the tree costs that stands for these of the file's edges, if they are a plan.

@@ -11,7 +11,7 @@ use crate::{Checked, Cost, Graph, MAX_COST, Vertex};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A file as it is written. Edges are sorted, lower end first, without loops, and only the cheapest of parallel ones.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Sites {
     pub vertex_count: usize,
     pub edges: Vec<(Ends, Cost)>,

@@ -78,6 +78,10 @@ impl steiner::Ruled for Instance {
         self.start.as_deref()
     }
 
+    fn simplest_solution(&self) -> Option<search::Solution> {
+        heuristic::simplest(&self.map).map(|layout| layout.solution())
+    }
+
     fn admits(&self, edges: &[EdgeId]) -> bool {
         Layout::of_edges(&self.map, edges).is_some()
     }
@@ -92,7 +96,7 @@ struct Waiting {
     instance: Instance,
     seed: u64,
     begun: Option<Presolver>,
-    /// They come before the root, unless another has made a draft.
+    /// They come before the root, unless another has made a draft of that.
     trees: Option<Trees>,
 }
 
@@ -116,15 +120,21 @@ impl search::Presolver for Waiting {
     fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         if let Some(trees) = self.trees.take() {
             self.begin(&|| context.interrupted())?.exchange(context);
-            self.trees = trees.run(&self.instance.map, threads, context)?;
+            let slice;
+            (self.trees, slice) = trees.run(&self.instance.map, threads, context)?;
             if !context.interrupted() {
-                return Ok(Slice::Paused);
+                return Ok(slice);
             }
         }
         self.begin(&|| context.interrupted())?.run(threads, context)
     }
 
     fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
+        if Trees::is_draft(draft) {
+            self.begin(&|| true)?;
+            let trees = self.trees.take().map(|own| own.follow(&self.instance.map, draft));
+            return trees.transpose().map(|own| self.trees = own);
+        }
         self.trees = None;
         self.begin(&|| true)?.follow(draft)
     }
@@ -165,6 +175,11 @@ impl search::Instance for Instance {
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
         Ok(Arc::new(Plan::open(self.file.clone(), self.program()?, plan)?))
+    }
+
+    /// Its drafts are small beside the map, but for the plain solver's, which goes whole or not at all.
+    fn without_proof(&self, _plan: &[u8]) -> Option<Vec<u8>> {
+        None
     }
 
     fn certify_infeasible(&self) -> Result<Vec<u8>, Failure> {

@@ -119,8 +119,7 @@ impl Bounder {
         let decision = history.choose(program, exact, program.target(judge.cutoff()), *trials, stop);
         match decision.or_else(|| exact.lp.any_free()) {
             Some(decision) => Verdict::Split(decision),
-            // With every column fixed, duals only add noise.
-            None if judge.closes(exact.lp.without_duals(program)) => Verdict::Closed,
+            None if judge.closes(exact.lp.price_a_broken_row(program, stop)) => Verdict::Closed,
             None => Verdict::Stopped,
         }
     }

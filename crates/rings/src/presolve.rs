@@ -6,15 +6,13 @@ use crate::layout::Layout;
 use crate::lp::{Lp, Program, Saved};
 use crate::root::Root;
 use crate::{Stop, blueprint};
-use search::{Context, Failure, Presolved, Slice, WORKER_STACK_BYTES};
+use search::{Context, DraftTimer, Failure, Presolved, Slice, WORKER_STACK_BYTES};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(3);
-/// A draft is as large as the LP, so each waits for as long as all before it, within these limits.
-const DRAFTS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(20)];
 /// More do not speed its steps up.
 const MOST_LP_THREADS: usize = 12;
 
@@ -23,9 +21,9 @@ pub struct Presolver {
     root: Root,
     shared: Shared,
     abroad: Abroad,
-    /// In all, and when the next draft is due.
-    spent: Duration,
-    due: Duration,
+    timer: DraftTimer,
+    /// A pause cuts a round of steps or a window short. If none has fitted between two pauses, the next waits so long.
+    patience: Duration,
 }
 
 impl Presolver {
@@ -36,14 +34,18 @@ impl Presolver {
             program,
             root,
             abroad: Abroad::default(),
-            spent: Duration::ZERO,
-            due: DRAFTS[0],
+            timer: DraftTimer::default(),
+            patience: Duration::ZERO,
         }
     }
 
     /// Gives the engine what it lacks, and takes its plan if that is better.
     pub fn exchange(&self, context: &mut dyn Context) {
         exchange(&self.program, &self.shared, context);
+    }
+
+    fn progress(&self) -> (u32, u64) {
+        (self.root.rounds, self.root.owed.min(self.shared.lock().window_work))
     }
 
     /// Returns whether the root has ended.
@@ -74,10 +76,10 @@ impl Presolver {
                 let (is_alone, is_due) = (helpers.is_empty(), &is_due);
                 scope.spawn(move |_| _ = done.send(advance(program, root, shared, is_alone, is_due, &stop)));
                 loop {
-                    is_due.store(self.spent + started.elapsed() > self.due, Relaxed);
-                    let has_more_threads = *context.threads().start() > threads;
+                    let is_pausing = context.wants_pause() || *context.threads().start() > threads;
+                    is_due.store(is_pausing || started.elapsed() > self.timer.left(false), Relaxed);
                     is_stopped.fetch_or(
-                        context.interrupted() || context.wants_pause() || has_more_threads,
+                        context.interrupted() || is_pausing && started.elapsed() >= self.patience,
                         Relaxed,
                     );
                     let news = ending.recv_timeout(POLL);
@@ -85,7 +87,6 @@ impl Presolver {
                     exchange(program, shared, context);
                     if news != Err(RecvTimeoutError::Timeout) {
                         is_stopped.store(true, Relaxed);
-                        self.spent += started.elapsed();
                         return Ok(news == Ok(true));
                     }
                 }
@@ -139,16 +140,22 @@ fn exchange(program: &Program, shared: &Shared, context: &mut dyn Context) {
 impl search::Presolver for Presolver {
     fn run(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         self.exchange(context);
+        let (began, before) = (Instant::now(), self.progress());
         let has_ended = self.work(threads.max(*context.threads().start()), context)?;
+        self.timer.add(began.elapsed());
+        // The simplex method goes on where it was.
+        if self.progress() == before && !self.root.is_exact {
+            self.patience = self.patience.max(2 * began.elapsed());
+        }
         self.exchange(context);
         let is_done = has_ended || context.interrupted() && !context.wants_pause();
-        if !is_done && self.spent < self.due {
+        if !is_done && !self.timer.is_due(context.wants_pause()) {
             return Ok(Slice::Paused);
         }
-        self.due = self.spent + self.spent.clamp(DRAFTS[0], DRAFTS[1]);
         // A draft's bytes are never those of a plan.
         let rounds = if has_ended { u32::MAX } else { self.root.rounds };
         let bytes = blueprint::encode(&self.program, &self.shared.lock().best, &self.root.peak.1, rounds)?;
+        self.timer.on_draft(&bytes);
         Ok(if is_done { Slice::Done(Presolved::Plan(bytes)) } else { Slice::Draft(bytes) })
     }
 

@@ -12,7 +12,7 @@ use search::Cost;
 pub struct Root {
     exact: Exact,
     /// Whether the simplex method has taken over from first-order steps.
-    is_exact: bool,
+    pub is_exact: bool,
     pub rounds: u32,
     /// The work that windows are due in all.
     pub owed: u64,

@@ -6,11 +6,24 @@ use crate::layout::Layout;
 use crate::tuning::PLAIN_SECONDS_PER_EDGE;
 use proof::rings::Trenches;
 use search::{Context, Cost, Failure, Instance as _, Presolved, Presolver, Slice, Solution};
+use serde::{Deserialize, Serialize};
 use std::fmt::Write;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
+
+/// The first byte of its drafts. The root's have the number before it.
+const FORMAT: u8 = 3;
+
+#[derive(Serialize, Deserialize)]
+struct Draft<'a> {
+    /// The plan whose rings the trees hang on, once the bound is done.
+    rings: Option<&'a [u8]>,
+    left: Duration,
+    tree: Option<Solution>,
+    plain: &'a [u8],
+}
 
 pub struct Trees {
     file: Arc<steiner::Instance>,
@@ -23,8 +36,8 @@ pub struct Trees {
 enum Task {
     /// What a tree costs beyond its plan.
     Bound { offset: Cost },
-    /// The plan's edges that stay, and the map's edge for each of the file's.
-    Hang { kept: Vec<bool>, origins: Vec<usize> },
+    /// A plan, its edges that stay, and the map's edge for each of the file's.
+    Hang { plan: Vec<u8>, kept: Vec<bool>, origins: Vec<usize> },
 }
 
 impl Trees {
@@ -38,13 +51,41 @@ impl Trees {
         Self { presolver: file.presolver(0), file, tree: None, left, task }
     }
 
-    /// One slice, which may offer the context a plan. Returns what is left to do.
+    pub fn is_draft(draft: &[u8]) -> bool {
+        draft.first() == Some(&FORMAT)
+    }
+
+    fn rings(&self) -> Option<&[u8]> {
+        if let Task::Hang { plan, .. } = &self.task { Some(plan) } else { None }
+    }
+
+    fn draft(&self, plain: &[u8]) -> Result<Vec<u8>, Failure> {
+        let draft =
+            Draft { rings: self.rings(), left: self.left, tree: self.tree.as_deref().cloned(), plain };
+        postcard::to_stdvec(&(FORMAT, draft)).map_err(|error| Failure(error.to_string()))
+    }
+
+    pub fn follow(mut self, map: &Trenches, draft: &[u8]) -> Result<Self, Failure> {
+        let foreign = || Failure("the plan is not for this file".into());
+        let Draft { rings, left, tree, plain } = postcard::from_bytes(&draft[1..]).map_err(|_| foreign())?;
+        if rings != self.rings() {
+            let Some(rings) = rings else { return Ok(self) };
+            self = Layout::decode(map, rings)
+                .and_then(|plan| Self::on_rings_of(map, &plan))
+                .ok_or_else(foreign)?;
+        }
+        self.presolver.follow(plain)?;
+        (self.left, self.tree) = (self.left.min(left), self.tree.or(tree.map(Arc::new)));
+        Ok(self)
+    }
+
+    /// One slice, which may offer the context a plan. Returns what is left to do, and any draft of that.
     pub fn run(
         mut self,
         map: &Trenches,
         threads: usize,
         outer: &mut dyn Context,
-    ) -> Result<Option<Self>, Failure> {
+    ) -> Result<(Option<Self>, Slice), Failure> {
         let offset = if let Task::Bound { offset } = self.task { Some(offset) } else { None };
         let until = Instant::now() + self.left;
         let slice = self.presolver.run(threads, &mut Plain { outer, tree: &mut self.tree, offset, until })?;
@@ -60,24 +101,28 @@ impl Trees {
                 .into_iter()
                 .for_each(|cost| plain.offer(Solution { cost, bytes: bytes.clone() }));
         } else if !outer.interrupted() && !self.left.is_zero() && !matches!(slice, Slice::Done(_)) {
-            return Ok(Some(self));
+            let slice = match slice {
+                Slice::Draft(plain) => Slice::Draft(self.draft(&plain)?),
+                Slice::Bookmark(plain) => Slice::Bookmark(self.draft(&plain)?),
+                other => other,
+            };
+            return Ok((Some(self), slice));
         }
         let Some(edges) = self.tree.and_then(|tree| self.file.edge_ids_of(&tree.bytes)) else {
-            return Ok(None);
+            return Ok((None, Slice::Paused));
         };
         let layout = match self.task {
             Task::Bound { .. } => {
                 heuristic::guided(map, &heuristic::guide_of(map, &edges), &|| outer.interrupted())
             }
-            Task::Hang { mut kept, origins } => {
+            Task::Hang { mut kept, origins, .. } => {
                 edges.iter().for_each(|&edge| kept[origins[edge as usize]] = true);
                 heuristic::without_dead_ends(map, kept)
             }
         };
         layout.iter().for_each(|layout| outer.offer(layout.solution()));
-        Ok(layout
-            .filter(|_| offset.is_some() && !outer.interrupted())
-            .and_then(|layout| Self::on_rings_of(map, &layout)))
+        let next = layout.filter(|_| offset.is_some() && !outer.interrupted());
+        Ok((next.and_then(|layout| Self::on_rings_of(map, &layout)), Slice::Paused))
     }
 
     /// What protects the plan's sites is free, and the other protected sites are out of bounds.
@@ -119,7 +164,7 @@ impl Trees {
         );
         let file =
             steiner::Instance::parse(text.as_bytes(), Settings::default().with_assurance(Assurance::Plain));
-        Some(Self::of(file.ok()?.into(), Task::Hang { kept, origins }))
+        Some(Self::of(file.ok()?.into(), Task::Hang { plan: plan.solution().bytes, kept, origins }))
     }
 }
 

@@ -121,3 +121,8 @@ pub const PLAIN_SECONDS_PER_EDGE: f64 = 3e-4;
 
 /// The rows that are known from the start, the LP and its copies.
 pub const BYTES_PER_EDGE: u64 = 2_000;
+
+/// An ear is looked for from so many vertices of the plan behind its bridge. Beyond them laid cable has its price.
+pub const FREE_VERTICES: u32 = 2000;
+/// A chord that no short search can decide takes a walk of the whole map. Those stop after so many edges in all, or so many walks.
+pub const CHORD_WORK: [usize; 2] = [20_000_000, 10];

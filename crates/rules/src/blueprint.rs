@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 /// The first byte. It also covers what a solution's bytes, a code and the numbers of links mean.
-const FORMAT: u8 = 1;
+pub const FORMAT: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub struct Blueprint {
@@ -17,6 +17,8 @@ pub struct Blueprint {
     #[serde(with = "serde_bytes")]
     pub relaxed: Option<Vec<u8>>,
     pub stage: Stage,
+    /// The rest of a root that is under way.
+    pub progress: Option<ByteBuf>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +45,7 @@ pub struct Outset {
     pub passes: u32,
     #[serde(with = "serde_bytes")]
     pub state: Vec<u8>,
+    /// By the name of a district's first task. Only the last of each has its bytes.
     pub outputs: Vec<(Name, ByteBuf)>,
 }
 
@@ -62,6 +65,10 @@ impl Blueprint {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Failure> {
-        stored::decode(FORMAT, bytes)
+        if bytes.first() != Some(&1) {
+            return stored::decode(FORMAT, bytes);
+        }
+        let (best, relaxed, stage): (_, Option<ByteBuf>, _) = stored::decode(1, bytes)?;
+        Ok(Self { best, relaxed: relaxed.map(ByteBuf::into_vec), stage, progress: None })
     }
 }

@@ -257,7 +257,7 @@ impl Node {
         self.heuristic_work += WORK_PER_MOVE * 8 * network.links.len() as u64;
         if let Some(best) = best.and_then(|best| Forest::decode(network, &best.bytes)) {
             let (best, moves) = (crossover(network, best, forest.clone()), NODE_MOVES);
-            let (better, tried) = improved(network, (best, &[forest]), guide, moves, seed, stop);
+            let (better, tried) = improved(network, (best, forest), guide, moves, seed, stop);
             (forest, self.heuristic_work) = (better, self.heuristic_work + WORK_PER_MOVE * tried);
         }
         forest.solution(network)

@@ -1,28 +1,84 @@
 //! Runs work on threads of its own, while the caller's thread answers to the engine.
 
+use crate::tuning::POLL;
 use search::{Context, Cost, Failure, Solution, WORKER_STACK_BYTES};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
-
-const POLL: Duration = Duration::from_millis(3);
 
 pub enum News {
     Solution(Solution),
     Bound(Cost),
 }
 
-/// Long loops ask it, and then end with whatever they have.
+impl News {
+    pub fn tell(self, context: &mut dyn Context) {
+        match self {
+            Self::Solution(solution) => context.offer(solution),
+            Self::Bound(bound) => context.raise_bound(bound),
+        }
+    }
+}
+
+/// Long loops ask it, and then end with whatever they have. While it is held they wait there, and so pause with nothing lost.
 #[derive(Default)]
-pub struct Stop(AtomicBool);
+pub struct Stop {
+    is_set: AtomicBool,
+    is_held: AtomicBool,
+    changes: (Mutex<()>, Condvar),
+}
 
 impl Stop {
     pub fn is_set(&self) -> bool {
-        self.0.load(Relaxed)
+        if self.is_held() {
+            let (lock, change) = &self.changes;
+            drop(lock.lock().map(|guard| change.wait_while(guard, |()| self.is_held())));
+        }
+        self.is_set.load(Relaxed)
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.is_held.load(Relaxed)
     }
 
     pub fn set(&self) {
-        self.0.store(true, Relaxed);
+        self.is_set.store(true, Relaxed);
+        self.hold(false);
+    }
+
+    fn hold(&self, is_held: bool) {
+        let _changing = self.changes.0.lock();
+        self.is_held.store(is_held, Relaxed);
+        self.changes.1.notify_all();
+    }
+}
+
+/// Work that outlasts a slice of presolve. Dropping this stops it.
+pub struct Background<T> {
+    stop: Arc<Stop>,
+    outcome: Receiver<Result<T, Failure>>,
+}
+
+impl<T> Background<T> {
+    pub fn pause(&self, is_paused: bool) {
+        self.stop.hold(is_paused);
+    }
+
+    /// It then soon ends with what it has.
+    pub fn stop(&self) {
+        self.stop.set();
+    }
+
+    /// Its outcome, if it ends within the `moment`.
+    pub fn wait_for(&self, moment: Duration) -> Result<Option<T>, Failure> {
+        self.outcome.recv_timeout(moment).ok().transpose()
+    }
+}
+
+impl<T> Drop for Background<T> {
+    fn drop(&mut self) {
+        self.stop.set();
     }
 }
 
@@ -45,6 +101,17 @@ impl Crew {
     /// It does not wait for it.
     pub fn start(&self, work: impl FnOnce() + Send + 'static) {
         self.0.spawn(work);
+    }
+
+    /// Its threads end with the work.
+    pub fn in_background<T: Send + 'static>(
+        self,
+        work: impl FnOnce(&Stop) -> T + Send + 'static,
+    ) -> Background<T> {
+        let (stop, (sender, outcome)) = (Arc::<Stop>::default(), channel());
+        let own = stop.clone();
+        self.0.spawn(move || _ = sender.send(search::catching(|| work(&own))));
+        Background { stop, outcome }
     }
 
     /// Runs `own` on this thread, and then waits for the crew's work.
@@ -71,8 +138,7 @@ impl Crew {
                     stop.set();
                 }
                 match news.recv_timeout(POLL) {
-                    Ok(News::Solution(solution)) => context.offer(solution),
-                    Ok(News::Bound(bound)) => context.raise_bound(bound),
+                    Ok(news) => news.tell(context),
                     Err(RecvTimeoutError::Timeout) => {}
                     Err(RecvTimeoutError::Disconnected) => break,
                 }

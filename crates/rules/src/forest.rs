@@ -2,13 +2,14 @@
 
 use crate::network::{FAR, LinkId, NONE, Network, Vertex};
 use search::{Cost, Solution};
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use steiner::graph::{EdgeId, TOO_DEAR, capped_sum};
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Forest {
     pub chosen: Vec<LinkId>,
 }
@@ -59,6 +60,14 @@ impl Forest {
     pub fn decode(network: &Network, bytes: &[u8]) -> Option<Self> {
         let is_whole = bytes.len() == network.file_edges.div_ceil(8);
         is_whole.then(|| Self::of_bitmap(network, bytes))?.filter(|forest| forest.cost(network) < TOO_DEAR)
+    }
+
+    /// Whether each vertex of a stored one has a link of its own.
+    pub fn fits(&self, network: &Network) -> bool {
+        let is_own = |(&link, vertex): (&LinkId, Vertex)| {
+            (network.absence(vertex)..network.ways_in(vertex).end).contains(&link)
+        };
+        self.chosen.len() == network.points.len() && self.chosen.iter().zip(0..).all(is_own)
     }
 
     fn of_bitmap(network: &Network, bytes: &[u8]) -> Option<Self> {

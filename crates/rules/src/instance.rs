@@ -32,6 +32,19 @@ impl Instance {
 
     /// Of so many links at first, so that a test needs no country.
     pub fn with_districts(file: Arc<steiner::Instance>, district_links: usize) -> Result<Self, Failure> {
+        Self::with_steps(file, district_links, false)
+    }
+
+    /// The same, and its steps are as many as those of a map with huge trees.
+    pub fn in_miniature(file: Arc<steiner::Instance>, district_links: usize) -> Result<Self, Failure> {
+        Self::with_steps(file, district_links, true)
+    }
+
+    fn with_steps(
+        file: Arc<steiner::Instance>,
+        district_links: usize,
+        is_hasty: bool,
+    ) -> Result<Self, Failure> {
         let routes = file.routes().ok_or_else(|| Failure("the file has no longest route".into()))?;
         let is_country = file.graph().edges().len() >= COUNTRY_EDGES;
         if is_country {
@@ -68,6 +81,7 @@ impl Instance {
                 file,
                 network,
                 district_links,
+                is_hasty,
             }),
             first,
             start,

@@ -20,11 +20,12 @@ mod relaxation;
 mod root;
 mod row;
 mod separate;
+mod shifts;
 mod splits;
 pub mod stored;
 mod tuning;
 
-pub use crew::{Crew, Stop};
+pub use crew::{Background, Crew, Stop};
 pub use districts::run_task;
 pub use instance::Instance;
 

@@ -2,7 +2,7 @@
 
 use crate::forest::Forest;
 use crate::network::Network;
-use crate::tuning::LEAST_DISTRICTS;
+use crate::tuning::{LEAST_DISTRICTS, STEP_MOVES};
 use search::{Cost, Failure, Instance as _};
 use std::sync::Arc;
 
@@ -13,11 +13,17 @@ pub struct Model {
     pub network: Network,
     /// How large its districts are at first, if it has enough for several.
     pub district_links: usize,
+    /// For tests: steps are tiny, and a district hands in its work after each.
+    pub is_hasty: bool,
 }
 
 impl Model {
     pub fn is_divided(&self) -> bool {
         self.network.roots > 1 && self.network.links.len() > LEAST_DISTRICTS * self.district_links
+    }
+
+    pub fn step_moves(&self) -> u64 {
+        if self.is_hasty { STEP_MOVES / 1000 } else { STEP_MOVES }
     }
 
     pub fn is_certifying(&self) -> bool {

@@ -23,7 +23,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn open(model: Arc<Model>, bytes: &[u8]) -> Result<Self, Failure> {
-        let (Blueprint { best, relaxed, stage }, checker) = (Blueprint::decode(bytes)?, model.checker()?);
+        let (Blueprint { best, relaxed, stage, .. }, checker) = (Blueprint::decode(bytes)?, model.checker()?);
         let (network, relaxed) = (&model.network, relaxed.map(|own| model.relaxed.open(&own)).transpose()?);
         let forest = Forest::decode(network, &best.bytes).filter(|forest| forest.cost(network) == best.cost);
         let floor = relaxed.as_ref().map_or(0, |own| model.net(own.lower_bound(&vec![0; own.parts().len()])));
@@ -31,7 +31,7 @@ impl Plan {
             (forest.ok_or_else(foreign)?, floor.max(stage.receipt().bound_at(checker.root())));
         let settled = relaxed.filter(|own| matches!(stage, Stage::Settled) && own.parts().is_empty());
         let saved = match stage {
-            Stage::Bounding { lp, .. } => Some(Some(lp).filter(|lp| lp.fits(network)).ok_or_else(foreign)?),
+            Stage::Bounding { lp, .. } => Some(lp).filter(|lp| lp.fits(network)),
             _ => None,
         };
         let root_model = model.clone();

@@ -1,6 +1,6 @@
 //! Presolve in slices: the relaxation unless the rule surely binds, a country's districts, and then the root.
 
-use crate::blueprint::{Blueprint, Stage};
+use crate::blueprint::{Blueprint, FORMAT, Stage};
 use crate::crew::Crew;
 use crate::districts::{Planner, Progress};
 use crate::forest::Forest;
@@ -8,9 +8,10 @@ use crate::heuristic::guide_of_edges;
 use crate::lp::{Lp, SavedLp};
 use crate::model::Model;
 use crate::relaxation::{Relaxation, surely_binds};
-use crate::root::{Root, Shift};
-use crate::stored::foreign;
-use crate::tuning::{DRAFT_WORK, LEAST_LINKS_TO_LEAVE};
+use crate::root::Root;
+use crate::shifts::Shifts;
+use crate::stored::{self, foreign};
+use crate::tuning::LEAST_LINKS_TO_LEAVE;
 use search::{Context, Cost, Failure, Instance as _, Presolved, Receipt, Slice};
 use std::sync::Arc;
 
@@ -26,7 +27,7 @@ enum State {
     Undecided,
     Relaxing(Relaxation),
     Dividing(Box<Planner>, Option<Crew>),
-    Bounding(Box<Root>),
+    Bounding(Shifts),
 }
 
 /// What the plain solver ended with.
@@ -64,7 +65,7 @@ impl Presolver {
     }
 
     fn encode(&self, relaxed: Option<Vec<u8>>, stage: Stage) -> Result<Vec<u8>, Failure> {
-        Blueprint { best: self.best.solution(&self.model.network), relaxed, stage }.encode()
+        Blueprint { best: self.best.solution(&self.model.network), relaxed, stage, progress: None }.encode()
     }
 
     /// Returns the edges of its best tree.
@@ -86,9 +87,9 @@ impl Presolver {
         ))
     }
 
-    fn root(&self, lp: SavedLp, receipt: Receipt) -> Box<Root> {
+    fn root(&self, lp: SavedLp, receipt: Receipt) -> Root {
         let lp = Lp::new(&self.model.network, lp, self.best.mean_cost(&self.model.network), &[]);
-        Root::new(lp, self.best.clone(), receipt, self.seed).into()
+        Root::new(lp, self.best.clone(), receipt, self.seed)
     }
 
     fn leave_relaxation(&mut self, plan: Option<Vec<u8>>, context: &mut dyn Context) -> Result<(), Failure> {
@@ -103,9 +104,10 @@ impl Presolver {
             self.planner(Receipt::BLANK)?
         } else {
             let mut root = self.root(SavedLp::at(network, &self.best), Receipt::BLANK);
-            root.guide =
-                tree.filter(|_| cost > self.relaxed.bound).map(|edges| guide_of_edges(network, &edges));
-            State::Bounding(root)
+            if let Some(edges) = tree.filter(|_| cost > self.relaxed.bound) {
+                root.begin_with(network, guide_of_edges(network, &edges));
+            }
+            State::Bounding(Shifts::new(root))
         };
         self.exchange(context);
         Ok(())
@@ -158,40 +160,38 @@ impl Presolver {
         let (receipt, (best, outset)) = (planner.receipt, planner.outset.clone());
         let is_settled = self.relaxed.is_solved && cost.min(held) <= self.relaxed.bound;
         if (is_settled || matches!(progress, Progress::Outgrown)) && !is_stopped {
-            self.state = State::Bounding(self.root(SavedLp::at(network, &self.best), receipt));
+            self.state = State::Bounding(Shifts::new(self.root(SavedLp::at(network, &self.best), receipt)));
             return Ok(Slice::Paused);
         }
         self.exchange(context);
         let stage = Stage::Dividing { outset, receipt: receipt.to_parts() };
-        let draft = Blueprint { best, relaxed: self.relaxed.plan.clone(), stage }.encode()?;
+        let draft = Blueprint { best, relaxed: self.relaxed.plan.clone(), stage, progress: None }.encode()?;
         Ok(if is_stopped { Slice::Done(Presolved::Plan(draft)) } else { Slice::Draft(draft) })
     }
 
     fn bound(&mut self, threads: usize, context: &mut dyn Context) -> Result<Slice, Failure> {
         self.exchange(context);
-        let (State::Bounding(root), relaxed, model) = (&mut self.state, &self.relaxed, &*self.model) else {
+        let Self { state: State::Bounding(shifts), relaxed, model, best, .. } = self else {
             return Ok(Slice::Paused);
         };
-        let threads = threads.max(*context.threads().start());
-        let is_enough = |context: &dyn Context| {
-            context.interrupted() || context.wants_pause() || *context.threads().start() > threads
-        };
-        root.best = self.best.clone();
-        // A draft is as large as the map, and each waits for as long as all before it, within limits.
-        let [least, most] = DRAFT_WORK.map(|work| work * threads as u64);
-        let (floor, until) = (relaxed.bound, root.work() + root.work().clamp(least, most));
-        let advance = |stop: &_, news: &_| root.advance(&Shift { model, floor, stop, news }, until);
-        let is_over = Crew::new(threads)?.attend(context, is_enough, advance)?;
-        self.best = root.best.clone();
-        let is_done = is_over || context.interrupted() && !context.wants_pause();
-        if !is_done && root.work() < until {
+        let (network, threads) = (&model.network, threads.max(*context.threads().start()));
+        let Some((root, is_over)) = shifts.run((model, best, relaxed.bound), threads, context)? else {
             return Ok(Slice::Paused);
+        };
+        if root.best.cost(network) <= best.cost(network) {
+            best.clone_from(&root.best);
         }
-        let stage = match relaxed.is_solved && self.best.cost(&model.network) <= floor {
+        let is_done = is_over || context.interrupted() && !context.wants_pause();
+        let stage = match relaxed.is_solved && best.cost(network) <= relaxed.bound {
             true => Stage::Settled,
             false => Stage::Bounding { lp: root.lp.save(), receipt: root.receipt.to_parts() },
         };
-        let bytes = self.encode(self.relaxed.plan.clone(), stage)?;
+        let progress =
+            (!is_over).then(|| stored::encode(FORMAT, &root.progress)).transpose()?.map(Into::into);
+        let bytes =
+            Blueprint { best: best.solution(network), relaxed: relaxed.plan.clone(), stage, progress }
+                .encode()?;
+        shifts.timer.on_draft(&bytes);
         Ok(if is_done { Slice::Done(Presolved::Plan(bytes)) } else { Slice::Draft(bytes) })
     }
 }
@@ -221,7 +221,8 @@ impl search::Presolver for Presolver {
     }
 
     fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
-        let (Blueprint { best, relaxed, stage }, model) = (Blueprint::decode(draft)?, self.model.clone());
+        let (Blueprint { best, relaxed, stage, progress }, model) =
+            (Blueprint::decode(draft)?, self.model.clone());
         let (network, receipt) = (&model.network, stage.receipt());
         if best.cost < self.best.cost(network) {
             self.best = Forest::decode(network, &best.bytes).ok_or_else(foreign)?;
@@ -247,8 +248,14 @@ impl search::Presolver for Presolver {
             }
             (_, Stage::Bounding { lp, .. }) => {
                 self.open_relaxed(relaxed)?;
-                let lp = Some(lp).filter(|lp| lp.fits(network)).ok_or_else(foreign)?;
-                self.state = State::Bounding(self.root(lp, receipt));
+                // An earlier release may have numbered the links otherwise.
+                let lp = Some(lp)
+                    .filter(|lp| lp.fits(network))
+                    .unwrap_or_else(|| SavedLp::at(network, &self.best));
+                let (mut root, progress) =
+                    (self.root(lp, receipt), progress.map(|own| stored::decode(FORMAT, &own)));
+                root.resume(network, progress.transpose()?.unwrap_or_default());
+                self.state = State::Bounding(Shifts::new(root));
             }
         }
         Ok(())

@@ -112,7 +112,7 @@ fn mend(network: &Network, trees: &Receiver<Vec<u32>>, done: &Sender<Solution>, 
         let guide = guide_of_edges(network, &trees.try_iter().last().unwrap_or(edges));
         let forest = repaired(network, &guide, stop);
         _ = done.send(forest.solution(network));
-        let (forest, _) = improved(network, (forest.clone(), &[forest]), &guide, QUICK_MOVES, 0, stop);
+        let (forest, _) = improved(network, (forest.clone(), forest), &guide, QUICK_MOVES, 0, stop);
         _ = done.send(forest.solution(network));
     }
 }

@@ -38,6 +38,8 @@ pub const DISPUTED: f64 = 0.2;
 pub const FOCUS_HOPS: Range<f64> = 0.0..3.0;
 /// Runs follow each other from the best plan. Crossover makes several short ones better than one long one.
 pub const RUNS: u64 = 4;
+/// For each thread, between two places to save at. They take about three seconds.
+pub const STEP_MOVES: u64 = 3_000_000;
 
 // Separation
 
@@ -149,8 +151,10 @@ pub const SEARCHABLE: (usize, f64) = (300_000, 0.002);
 pub const SETTLED: f64 = 0.03;
 /// The search then takes over after so many turns of the heuristics in vain.
 pub const IDLE_TURNS: u32 = 2;
-/// The least and the most work between drafts, for each thread: about 5 and 30 seconds.
-pub const DRAFT_WORK: [u64; 2] = [1 << 30, 6 << 30];
+/// Between two looks at the engine's orders.
+pub const POLL: Duration = Duration::from_millis(3);
+/// A pause at which a draft is due waits so long for the end of a step.
+pub const LAST_STEP: Duration = Duration::from_millis(100);
 /// The network, its checker and a few plans: with a whole root's LP, and with the districts of a pass.
 pub const BYTES_PER_LINK: [u64; 2] = [400, 120];
 
@@ -190,6 +194,10 @@ pub const CLOSED_LINKS: usize = 5;
 pub const CITY_LINKS: usize = 150_000;
 /// A thread's share of a district takes about 15 s at most, so that is all that a death can cost it.
 pub const MOST_THREAD_LOAD: usize = 1_200_000;
+/// A district hands in its work so far after the second time. After a takeover it does so after the first, and then ever later.
+/// That is a large output, so it is rarer where other machines help.
+pub const SLICES: [[Duration; 2]; 2] =
+    [[Duration::from_secs(3), Duration::from_secs(10)], [Duration::from_secs(10), Duration::from_secs(30)]];
 /// Outputs go into a draft before they outgrow a checkpoint.
 pub const MOST_UNSAVED_BYTES: usize = 24 << 20;
 /// In the first sweep.

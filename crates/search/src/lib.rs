@@ -6,6 +6,7 @@
 mod archive;
 mod code;
 mod context;
+mod draft_timer;
 pub mod estimate;
 mod excerpt;
 pub mod flaws;
@@ -29,6 +30,7 @@ mod walk;
 pub use archive::{Archive, ArchiveError, Contents, Fragment, Tape};
 pub use code::{Code, Decision, MAX_DEPTH};
 pub use context::{Cheapest, Context, Unheeded};
+pub use draft_timer::DraftTimer;
 pub use gaps::Gaps;
 pub use ledger::{Ledger, NeedsSolution, Standing, assemble};
 pub use mix::mix;

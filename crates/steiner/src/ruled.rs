@@ -15,10 +15,8 @@ pub trait Ruled: search::Instance {
     /// The given start, mended to keep the rule.
     fn start(&self) -> Option<&Start>;
 
-    /// One that takes no search at all.
-    fn simplest_solution(&self) -> Option<search::Solution> {
-        None
-    }
+    /// One that takes no search at all. Only a rule that is hard to keep at all may have none for a file with a plan.
+    fn simplest_solution(&self) -> Option<search::Solution>;
 
     /// Whether these edges are a plan that keeps the rule.
     fn admits(&self, edges: &[EdgeId]) -> bool;

@@ -126,3 +126,43 @@ fn a_successor_posts_the_first_round_under_the_same_names() {
     }
     assert!(tasks > 50);
 }
+
+/// It takes over at the last bookmark. One that was made with no certificate has none for its areas, as those of 0.6.
+#[test]
+fn a_successor_with_a_certificate_solves_again_only_the_areas_that_lack_theirs() {
+    let mut counts = [0; 2];
+    for seed in seeds(20) {
+        let file = town(seed);
+        let open = |assurance| Divisible::in_miniature(parse(&file, assurance), 0);
+        let (instance, mut attempts) = (open(Assurance::Certify), [0; 2]);
+        for (maker, attempts) in [Assurance::Certify, Assurance::Verify].into_iter().zip(&mut attempts) {
+            let (mut planner, context, mut last) = (open(maker).presolver(0), &mut Cheapest::default(), None);
+            while let slice @ (Slice::Paused | Slice::Bookmark(_)) = planner.run(1, context).unwrap() {
+                last = if let Slice::Bookmark(place) = slice { Some(place) } else { last };
+            }
+            let (mut successor, Some(last)) = (instance.presolver(1), last) else { continue };
+            successor.follow(&last).unwrap();
+            context.board.attend();
+            let plan = loop {
+                if let Slice::Done(Presolved::Plan(plan)) = successor.run(1, context).unwrap() {
+                    break instance.open(&plan).unwrap();
+                }
+            };
+            *attempts =
+                context.board.take_notices().iter().filter(|own| matches!(own, Notice::Finished(..))).count();
+            if plan.parts().is_empty() {
+                let certificate = plan.preamble(&[], &plan.assemble(&[])).unwrap();
+                let read = proof::Instance::parse(file.as_bytes()).unwrap();
+                assert_eq!(
+                    proof::check(&read, &mut &certificate[..], 1),
+                    Ok(Proved::Optimum(plan.fixed_cost()))
+                );
+            }
+        }
+        counts = [0, 1].map(|own| counts[own] + attempts[own]);
+    }
+    assert!(
+        counts[1] > 30 && 3 * counts[0] < counts[1],
+        "{counts:?} tasks with the certificates, and without"
+    );
+}

@@ -53,6 +53,7 @@ enum Outcome {
     Infeasible,
     Feasible,
     Wrong,
+    Unchecked,
 }
 
 /// The part of an answer that can be checked. Another solver's answer may have no more.
@@ -116,6 +117,7 @@ pub fn run(args: Args) -> Result<Exit> {
     }
     match verdict {
         Outcome::Wrong => eprintln!("wrong: {message}"),
+        Outcome::Unchecked => bail!(message),
         _ if args.json => {}
         Outcome::Feasible => show::line(format!("valid tree: {message}"))?,
         Outcome::Optimal | Outcome::OptimalRounded | Outcome::Infeasible => {
@@ -172,8 +174,21 @@ type Proof = (BufReader<File>, usize);
 
 fn judge_infeasible(file: &[u8], claim: &Claim, proof: Option<Proof>) -> Result<(Outcome, String)> {
     let instance = proof::Instance::parse_rounded(file, Some(0))?;
-    ensure!(!instance.is_feasible(), "the answer says infeasible, but the terminals can be joined");
     ensure!(claim.cost.is_none(), "the answer says infeasible, but has a cost");
+    if instance.is_feasible() {
+        ensure!(instance.has_capacities(), "the answer says infeasible, but the terminals can be joined");
+        let shown = "no plan keeps the capacities";
+        let Some((mut proof, threads)) = proof else {
+            return Ok((Outcome::Unchecked, format!("only a --certificate can show that {shown}")));
+        };
+        let instance = proof::Instance::parse_rounded(file, claim.rounded.as_ref().map(|own| own.decimals))?;
+        let proved = proof::check(&instance, &mut proof, threads).context("the certificate")?;
+        ensure!(
+            proved == proof::Proved::Infeasible,
+            "the answer says infeasible, but the certificate has a plan"
+        );
+        return Ok((Outcome::Infeasible, format!("{shown}, and the certificate proves it")));
+    }
     let shown = "the terminals cannot be joined";
     let Some((mut proof, threads)) = proof else { return Ok((Outcome::Infeasible, shown.into())) };
     proof::check(&instance, &mut proof, threads).context("the certificate")?;

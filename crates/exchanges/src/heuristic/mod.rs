@@ -27,6 +27,7 @@ pub enum Effort {
     Thorough,
 }
 
+#[derive(Clone)]
 pub struct Pool {
     pub best: Option<Forest>,
     /// The relaxation's last tree.
@@ -68,6 +69,19 @@ impl Pool {
 
     pub fn overload(&self, map: &Map) -> u64 {
         self.nearest.as_ref().map_or(u64::MAX, |own| own.overload(map)) * u64::from(self.best.is_none())
+    }
+
+    pub fn reseed(&mut self, salt: u64) {
+        self.seed ^= salt;
+    }
+
+    /// Takes over what a copy has found, and the better trees of both plans.
+    pub fn merge(&mut self, map: &Map, other: Self) {
+        let best = match (self.best.take(), other.best) {
+            (Some(own), Some(other)) => Some(crossover(map, &other, &own)),
+            (own, other) => own.or(other),
+        };
+        *self = Self { best, ..other };
     }
 
     /// A few runs on each thread of the current pool.

@@ -3,7 +3,7 @@
 use super::trim::Tree;
 use crate::forest::Forest;
 use crate::map::{Kind, MUST, Map, NONE};
-use crate::tuning::{PATIENCE, POLISH_GAP_PPM, POLISH_TIME};
+use crate::tuning::{MOMENT, PATIENCE, POLISH_GAP_PPM, POLISH_TIME};
 use local::{Options, Run};
 use rand::Rng;
 use rayon::prelude::*;
@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fmt::Write;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 use steiner::graph::{EdgeId, Vertex};
 use steiner::{Assurance, Settings};
 
@@ -92,7 +92,8 @@ impl Territory<'_> {
     }
 
     fn solve(&self, price: f64, stop: &Stop) -> Option<Vec<EdgeId>> {
-        let (Self { map, plan, exchange, members, seed }, began) = (*self, Instant::now());
+        let Self { map, plan, exchange, members, seed } = *self;
+        (!stop.is_set()).then_some(())?;
         let number = |vertex: Vertex| members.binary_search(&vertex).ok().map(|place| place as u32 + 1);
         let (mut ids, [mut edges, mut sites, mut groups]) = (Vec::new(), [const { String::new() }; 3]);
         for (own, &vertex) in (1..).zip(members) {
@@ -130,8 +131,13 @@ impl Territory<'_> {
         let run =
             Run::new(file.clone(), &Options { seed, ..Options::default() }, Some(POLISH_GAP_PPM), None, None)
                 .ok()?;
-        let limit = PATIENCE + POLISH_TIME * members.len() as u32;
-        run.finish(std::time::Duration::ZERO, || !stop.is_set() && began.elapsed() < limit).ok()?;
+        let mut left = PATIENCE + POLISH_TIME * members.len() as u32;
+        while !left.is_zero() && !run.wait_for(MOMENT) {
+            let is_held = stop.is_held().then(|| run.grant(0));
+            left = if stop.is_set() { Duration::ZERO } else { left.saturating_sub(MOMENT) };
+            is_held.inspect(|()| run.grant(1));
+        }
+        run.finish(Duration::ZERO, || false).ok()?;
         Some(file.edge_ids_of(&run.view().best?.bytes)?.into_iter().map(|own| ids[own as usize]).collect())
     }
 }

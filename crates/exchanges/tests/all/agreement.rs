@@ -41,8 +41,12 @@ fn certified(map: &Map, threads: usize) -> Result<Option<(u64, u64)>, Failure> {
         (Arc::new(Instance::new(file(&map.text(), Assurance::Certify))?), Archive::in_memory());
     let (outcome, preamble) =
         local::certify(instance.clone(), &Options { threads, ..Options::default() }, &archive)?;
-    let Outcome::Optimal { best, nodes } = outcome else { return Ok(None) };
     let certificate = [preamble.unwrap(), tape.since(archive.start())].concat();
+    let Outcome::Optimal { best, nodes } = outcome else {
+        let file = proof::Instance::parse(map.text().as_bytes()).unwrap();
+        assert_eq!(proof::check(&file, &mut &certificate[..], 1), Ok(proof::Proved::Infeasible));
+        return Ok(None);
+    };
     assert_eq!(check(map, &instance.edges_of(&best.bytes).unwrap(), best.cost, Some(&certificate)), Ok(()));
     Ok(Some((best.cost, nodes)))
 }
@@ -56,12 +60,10 @@ fn tiny_maps_have_the_optimum_of_brute_force_and_a_certificate() {
             (Ok(found), right) => {
                 assert_eq!(found.map(|own| own.0), right, "seed {seed}");
                 searched += usize::from(found.is_some_and(|own| own.1 > 1));
+                refused += usize::from(found.is_none() && file(&map.text(), Assurance::Plain).is_feasible());
             }
             (Err(Failure(why)), right) => {
-                assert!(
-                    right.is_none() && (why.contains("too few") || why.contains("no plan keeps")),
-                    "seed {seed}: {why}"
-                );
+                assert!(right.is_none() && why.contains("too few"), "seed {seed}: {why}");
                 refused += 1;
             }
         }
@@ -117,8 +119,10 @@ fn no_prices_and_no_choices_lift_the_bound_past_the_optimum() {
             };
             let ends = map.edges.iter().map(|&([a, b], _)| [a.min(b) as u32, a.max(b) as u32]);
             let surcharges = ends.map(|ends| (ends, [0, 0, 5, 40][dice.random_range(0..4)])).collect();
+            let cap = dice.random_bool(0.3).then(|| dice.random_range(0..200));
             let relaxation =
-                Relaxation::new(&checker, &ExchangeNode { code, surcharges, covers: vec![cover] }).ok()?;
+                Relaxation::new(&checker, &ExchangeNode { code, surcharges, covers: vec![cover] }, cap)
+                    .ok()?;
             let own = file(&relaxation.text, Assurance::Plain);
             Some(relaxation.add_up(match local::solve(own.clone(), &Options::default()).unwrap() {
                 Outcome::Optimal { best, .. } => Some(best.cost - search::Instance::offset(&*own)),

@@ -38,18 +38,24 @@ fn meaning(folder: &Path) -> String {
 
 #[test]
 fn stored_plans_open_and_mean_what_they_did() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("formats/plan-1");
+    let [released, folder] =
+        [1, 2].map(|format| Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("formats/plan-{format}")));
     if std::env::var_os("GRIDWISE_RECORD_FORMATS").is_some() {
         fs::create_dir_all(&folder).unwrap();
         let is_rich = |text: &String| text.matches("\nO ").count() > 1 && text.matches("\nC ").count() > 2;
         let plan = (0..).map(|seed| Map::random(seed, 16, 14).text()).filter(is_rich).find_map(|text| {
             fs::write(folder.join("map.stp"), text).unwrap();
-            instance(&folder).presolve(1, 0, &mut Cheapest::default()).ok()
+            instance(&folder)
+                .presolve(1, 0, &mut Cheapest::default())
+                .ok()
+                .filter(|own| matches!(own, Presolved::Plan(_)))
         });
         let Some(Presolved::Plan(plan)) = plan else { panic!("no plan") };
         fs::write(folder.join("plan"), plan).unwrap();
         fs::write(folder.join("meaning.txt"), meaning(&folder)).unwrap();
     }
-    let recorded = fs::read_to_string(folder.join("meaning.txt")).unwrap();
-    assert_eq!(meaning(&folder), recorded, "see \"A format\" in CONTRIBUTING.md");
+    for folder in [released, folder] {
+        let recorded = fs::read_to_string(folder.join("meaning.txt")).unwrap();
+        assert_eq!(meaning(&folder), recorded, "see \"A format\" in CONTRIBUTING.md");
+    }
 }

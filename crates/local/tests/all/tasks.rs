@@ -90,6 +90,10 @@ impl Presolver for Planner {
         }
         Ok(Slice::Paused)
     }
+
+    fn follow(&mut self, _: &[u8]) -> Result<(), Failure> {
+        Ok(())
+    }
 }
 
 #[test]

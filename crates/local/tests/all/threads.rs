@@ -40,6 +40,10 @@ impl Presolver for Buggy {
     fn run(&mut self, _: usize, _: &mut dyn search::Context) -> Result<search::Slice, Failure> {
         panic!("a planted bug")
     }
+
+    fn follow(&mut self, _: &[u8]) -> Result<(), Failure> {
+        Ok(())
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use search::Failure;
 use search::synthetic::Synthetic;
 use search::tasks::{Output, Task};
 use std::sync::Arc;
+use steiner::format::Rounding;
 use steiner::{Assurance, Instance, Ruled, Settings};
 
 type Read<T> = Result<Arc<T>, Failure>;
@@ -76,7 +77,7 @@ pub fn parse_for_trees(file: &[u8], settings: Settings) -> Read<dyn Problem> {
 
 fn parse_with(
     file: &[u8],
-    settings: Settings,
+    mut settings: Settings,
     again: Option<steiner::Text>,
     is_to_solve: bool,
 ) -> Read<dyn Problem> {
@@ -94,7 +95,18 @@ fn parse_with(
         drop(instance);
         return parse(file, settings.with_assurance(Assurance::Verify), None);
     }
-    Ok(Arc::new(WithRule { ruled: (rule.read)(instance)?, divides: rule.divides }))
+    match (rule.read)(instance.clone()) {
+        Ok(ruled) => Ok(Arc::new(WithRule { ruled, divides: rule.divides })),
+        Err(failure) => match instance.decimals_for_rule().filter(|_| failure.0.starts_with("cost overflow"))
+        {
+            Some(decimals) if settings.rounding == Some(Rounding::Auto) => {
+                settings.rounding = Some(Rounding::Decimals(decimals));
+                parse_with(file, settings, None, is_to_solve)
+            }
+            Some(decimals) => Err(Failure(format!("{failure}, or round to {decimals} decimals"))),
+            None => Err(failure),
+        },
+    }
 }
 
 /// See [`Instance::read`].

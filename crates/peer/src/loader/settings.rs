@@ -79,8 +79,8 @@ impl JobSettings {
         }
     }
 
-    /// For a new job. Where rounding would cut the prizes too short, this keeps as many more decimals as fit, and
-    /// returns the file as it is read then. `read` gives `None` if they do not fit.
+    /// For a new job. Where rounding would cut the prizes too short, this keeps as many more decimals as fit. With `auto`
+    /// it keeps no more than leave the file's rule room. It returns the file as it is read then. `read` gives `None` if they do not fit.
     pub fn keep_prizes<E>(
         &mut self,
         mut loaded: Loaded,
@@ -98,6 +98,13 @@ impl JobSettings {
                 _ => break,
             };
             most = untried.end;
+        }
+        // A stored job keeps the decimals that its `auto` has always meant, so a rule's are written out.
+        if let Some(decimals) = loaded.file().filter(|_| is_auto).and_then(|file| file.decimals_for_rule()) {
+            let coarser = Self { round: Some(decimals.to_string()), ..self.clone() };
+            if let Some(fitting) = read(&coarser)? {
+                (*self, loaded) = (coarser, fitting);
+            }
         }
         Ok(loaded)
     }

@@ -13,6 +13,10 @@ pub enum ExchangeRecord {
     Plan(Vec<Ends>),
     /// A closed node, and the whole certificate of its relaxation.
     Node(ExchangeNode, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// It stands for the plan of a file that has none within its capacities.
+    NoPlan,
+    /// A `Node` whose relaxation lacks the edges that cost so much or more.
+    CappedNode(ExchangeNode, #[serde(with = "serde_bytes")] Vec<u8>, Cost),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -171,8 +171,9 @@ impl Tally {
         Ok((Excerpt { check: loan.check, ..excerpt }, loan))
     }
 
-    /// Takes the statement of a loan's excerpt, unless that would lower the bound.
-    pub fn settle(&mut self, loan: &Loan, statement: Statement) -> Checked<()> {
+    /// Takes the statement of a loan's excerpt, unless that would lower the bound. A later one may follow, since the rows
+    /// that cross the loan's border stand.
+    pub fn settle(&mut self, loan: &mut Loan, statement: Statement) -> Checked<()> {
         ensure!(statement.seal == statement.checksum(loan.check), "a statement is of another excerpt");
         let cells = || loan.cells.iter().map(|own| &self.cells[own.0 as usize]);
         ensure!(cells().zip(&loan.cells).all(|(now, then)| now.version == then.1), "a cell was lent twice");
@@ -185,9 +186,10 @@ impl Tally {
         if statement.bounds.iter().sum::<i128>() - sum(&statement.rows) - sum(&standing) < before {
             return Ok(());
         }
-        for (&(cell, version), bound) in loan.cells.iter().zip(statement.bounds) {
-            let cell = &mut self.cells[cell as usize];
-            *cell = Cell { vertices: cell.vertices, bound, version: version + 1, ..Cell::default() };
+        for ((cell, version), bound) in loan.cells.iter_mut().zip(statement.bounds) {
+            *version += 1;
+            let cell = &mut self.cells[*cell as usize];
+            *cell = Cell { vertices: cell.vertices, bound, version: *version, ..Cell::default() };
         }
         let arc = |choice: u32| {
             let (head, absence) = loan.vertices[loan.vertices.partition_point(|own| own.1 < choice) - 1];

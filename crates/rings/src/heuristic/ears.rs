@@ -2,7 +2,9 @@
 
 use super::paths::Paths;
 use crate::Stop;
+use crate::tuning::FREE_VERTICES;
 use proof::rings::Trenches;
+use std::cell::Cell;
 
 pub fn add(map: &Trenches, has: &mut [bool], prices: &[f64], stop: Stop) {
     let mut paths = Paths::new(map);
@@ -28,17 +30,17 @@ pub fn add(map: &Trenches, has: &mut [bool], prices: &[f64], stop: Stop) {
             if !is_at_stake[own] || is_covered[own] || !walk.is_bridged(vertex) || map.is_exempt(bridge) {
                 continue;
             } else if stop() {
-                // Every road together keeps the rule.
-                let whole = map.walk([map.root()], |edge| !map.is_drop(edge));
-                let is_road = |edge: usize| map.edges()[edge].0.iter().all(|&end| whole.has_reached(end));
-                return (0..has.len()).for_each(|edge| has[edge] |= is_road(edge));
+                return lay_every_road(map, has);
             }
             let behind = walk.entered[own]..=last[own];
+            let met = Cell::new(0);
             let is_beyond = |other: u32| {
+                met.set(met.get() + u32::from(stands[other as usize].is_some()));
                 stands[other as usize].is_some_and(|at| !behind.contains(&walk.entered[at as usize]))
             };
             let price = |edge: usize| {
-                (edge != bridge && !map.is_drop(edge)).then(|| if has[edge] { 0.0 } else { prices[edge] })
+                let is_free = has[edge] && met.get() <= FREE_VERTICES;
+                (edge != bridge && !map.is_drop(edge)).then(|| if is_free { 0.0 } else { prices[edge] })
             };
             paths.clear();
             paths.add_source(vertex);
@@ -58,4 +60,11 @@ pub fn add(map: &Trenches, has: &mut [bool], prices: &[f64], stop: Stop) {
             }
         }
     }
+}
+
+/// Together they keep the rule.
+pub fn lay_every_road(map: &Trenches, has: &mut [bool]) {
+    let whole = map.walk([map.root()], |edge| !map.is_drop(edge));
+    let is_road = |[a, b]: [u32; 2]| a != b && whole.has_reached(a) && whole.has_reached(b);
+    has.iter_mut().zip(map.edges()).for_each(|(has, edge)| *has |= is_road(edge.0));
 }

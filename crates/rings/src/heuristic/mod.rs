@@ -50,6 +50,19 @@ pub fn first(map: &Trenches, stop: Stop) -> Option<Layout> {
     guides.iter().filter_map(|guide| guided(map, guide, stop)).min_by_key(|layout| layout.cost)
 }
 
+/// Every road, with each group's cheapest drop, less the dead ends that do not pay. It takes a few walks over the map.
+pub fn simplest(map: &Trenches) -> Option<Layout> {
+    let (mut has, roads) =
+        (vec![false; map.edges().len()], map.walk([map.root()], |edge| !map.is_drop(edge)));
+    ears::lay_every_road(map, &mut has);
+    for group in (0..map.points().len() as u32).filter(|&own| map.point(own).is_group) {
+        let drops = map.arcs_from(group).iter().filter(|&&arc| roads.has_reached(map.head(arc)));
+        let cheapest = drops.map(|&arc| arc as usize / 2).min_by_key(|&edge| map.edges()[edge].1);
+        cheapest.into_iter().for_each(|edge| has[edge] = true);
+    }
+    without_dead_ends(map, has)
+}
+
 pub fn guide_of(map: &Trenches, edges: &[u32]) -> Vec<f64> {
     let mut guide = vec![0.0; map.edges().len()];
     edges.iter().for_each(|&edge| guide[edge as usize] = 1.0);

@@ -2,6 +2,7 @@
 
 use super::spare::Probe;
 use crate::Stop;
+use crate::tuning::CHORD_WORK;
 use proof::rings::Trenches;
 use rustc_hash::FxHashMap;
 
@@ -48,12 +49,14 @@ pub fn chords(map: &Trenches, has: &mut [bool], prices: &[f64], stop: Stop) {
     }
     let mut edges = Vec::from_iter(dearest.into_values());
     edges.sort_by(|&a, &b| prices[b].total_cmp(&prices[a]).then(a.cmp(&b)));
-    let mut probe = Probe::new(map);
+    let (mut probe, mut walks) = (Probe::new(map), 0..CHORD_WORK[1].max(CHORD_WORK[0] / has.len().max(1)));
     for edge in edges.into_iter().take_while(|_| !stop()) {
         has[edge] = false;
         has[edge] = !probe.is_spare(has, edge).unwrap_or_else(|| {
-            let walk = map.walk([map.root()], |edge| has[edge]);
-            map.edges()[edge].0.iter().all(|&end| walk.has_reached(end)) && map.exposed_site(&walk).is_none()
+            walks.next().map(|_| map.walk([map.root()], |edge| has[edge])).is_some_and(|walk| {
+                map.edges()[edge].0.iter().all(|&end| walk.has_reached(end))
+                    && map.exposed_site(&walk).is_none()
+            })
         });
     }
 }

@@ -2,6 +2,7 @@
 
 use super::program::Program;
 use super::row::Row;
+use crate::Stop;
 use proof::rings::PassedRow;
 use search::{Cost, Decision};
 
@@ -113,8 +114,19 @@ impl Lp {
         self.work += 30 * self.rows.len() as u64 + 3 * self.values.len() as u64;
     }
 
-    pub fn without_duals(&mut self, program: &Program) -> &Self {
+    /// For a node whose columns are all fixed. They are a plan, whose cost is their bound, or one row shows that they are none.
+    pub fn price_a_broken_row(&mut self, program: &Program, stop: Stop) -> &Self {
+        self.values = self.limits.iter().map(|own| own[0].into()).collect();
         self.rows.iter_mut().for_each(|row| row.dual = 0.0);
+        let is_broken = |lp: &Self, row: &Row| row.slack(&lp.values) < 0.0;
+        if !self.rows.iter().any(|row| is_broken(self, row)) {
+            let mut new = self.broken_local_rows(program);
+            new.extend(self.broken_cuts(program, 0, stop));
+            self.add(new);
+        }
+        if let Some(broken) = self.rows.iter().position(|row| is_broken(self, row)) {
+            self.rows[broken].dual = proof::MAX_COST as f64;
+        }
         self.evaluate(program);
         self
     }

@@ -71,8 +71,8 @@ pub fn cut_out(
 pub fn put_back(
     (network, plan, tally): (&Network, &mut Forest, &mut Tally),
     members: &Members,
-    loan: &Loan,
-    Outcome { statement, changes }: Outcome,
+    loan: &mut Loan,
+    Outcome { statement, changes, .. }: Outcome,
 ) -> Result<(), Failure> {
     let changed = || members.iter().zip(changes.iter().skip(1)).filter(|own| *own.1 > 0);
     let fits = |(&(vertex, is_own), &change): (&(Vertex, bool), &u32)| {

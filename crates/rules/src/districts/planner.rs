@@ -6,7 +6,7 @@ use super::cells::Cells;
 use super::handover::{Members, cut_out, members, put_back};
 use super::schedule::{District, Schedule};
 use super::survey::Survey;
-use super::task::{Effort, run_task, task};
+use super::task::{Effort, Outcome, Pace, run_task, sequel, task};
 use super::wire::{PackedStatement, decode, encode};
 use crate::blueprint::Outset;
 use crate::crew::Crew;
@@ -15,14 +15,14 @@ use crate::heuristic::crossover;
 use crate::model::{Model, rejected};
 use crate::network::NONE;
 use crate::stored::foreign;
-use crate::tuning::{CELLS_IN_DISTRICT, MOST_THREAD_LOAD, MOST_UNSAVED_BYTES, SHOWING_PAUSE};
+use crate::tuning::{CELLS_IN_DISTRICT, MOST_THREAD_LOAD, MOST_UNSAVED_BYTES, SHOWING_PAUSE, SLICES};
 use proof::routes::{Loan, Tally};
 use rayon::prelude::*;
-use search::tasks::{Batch, Name};
+use search::tasks::{Batch, Task};
 use search::{Context, Failure, Receipt, Solution};
 use serde_bytes::ByteBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub struct Planner {
     model: Arc<Model>,
@@ -39,6 +39,7 @@ pub struct Planner {
     pass: Option<Pass>,
     /// Showing takes a few walks over the whole map.
     next_showing: Instant,
+    taken_over: Option<Instant>,
 }
 
 struct Pass {
@@ -54,11 +55,12 @@ struct Pass {
 struct Open {
     members: Members,
     loan: Loan,
+    first: Task,
     work: Work,
 }
 
 enum Work {
-    Posted(Name, Batch),
+    Posted(Batch),
     /// Its place among the outset's outputs.
     Known(usize),
 }
@@ -91,6 +93,7 @@ impl Planner {
             is_new: true,
             pass: None,
             next_showing,
+            taken_over: None,
         })
     }
 
@@ -105,7 +108,7 @@ impl Planner {
         // Another build may have drawn other cells. Then only the plan and the bound are kept.
         if schedule.fits(&self.cells) && self.tally.restore(saved.unpack().ok_or_else(foreign)?).is_ok() {
             (self.plan, self.schedule, self.outset, self.pass) = (forest, schedule, (plan, outset), None);
-            self.is_new = false;
+            (self.is_new, self.taken_over) = (false, Some(Instant::now()));
         }
         Ok(())
     }
@@ -128,12 +131,12 @@ impl Planner {
         if !pass.waiting.is_empty() {
             return self.post(crew, context).map(|()| Progress::Working);
         }
-        if let Some(Open { work: Work::Posted(_, batch), .. }) =
+        if let Some(Open { work: Work::Posted(batch), .. }) =
             self.pass.as_mut().and_then(|own| own.open.last_mut())
         {
             batch.advance(run_task, &|| context.interrupted())?;
         }
-        self.collect()?;
+        self.collect(context)?;
         let Some(pass) = self.pass.as_mut().filter(|pass| !pass.open.is_empty()) else {
             self.end_pass(crew, other, context)?;
             return Ok(Progress::Marked);
@@ -164,8 +167,18 @@ impl Planner {
         });
     }
 
+    fn pace(&self, context: &dyn Context) -> Pace {
+        let [least, most] = SLICES[usize::from(context.helpers() > 0)];
+        let slice = self.taken_over.map_or(most, |since| since.elapsed().clamp(least, most));
+        Pace {
+            slice: if self.model.is_hasty { Duration::ZERO } else { slice },
+            step_moves: self.model.step_moves(),
+        }
+    }
+
     /// As many as it has threads.
     fn post(&mut self, crew: &Crew, context: &mut dyn Context) -> Result<(), Failure> {
+        let pace = self.pace(context);
         let Self { model, plan, tally, outset, pass: Some(pass), .. } = self else { return Ok(()) };
         let next = pass.waiting.split_off(pass.waiting.len().saturating_sub(crew.threads()));
         // A pass ends with its slowest district, so none should take much over a thread's share.
@@ -173,46 +186,50 @@ impl Planner {
         let make = |(district, members): &(District, Members)| {
             let (order, loan) =
                 cut_out((&model.network, plan, tally), members, &district.cells, pass.effort)?;
-            Ok((task(&order, district.load).wanting((district.load + share / 2) / share), loan))
+            Ok((task(&order, district.load, pace).wanting((district.load + share / 2) / share), loan))
         };
         let tasks = crew.run(|| next.par_iter().map(make).collect::<Result<Vec<_>, Failure>>())?;
-        for ((_, members), (task, loan)) in next.into_iter().zip(tasks).rev() {
-            let known = outset.1.outputs.iter().position(|own| own.0 == task.name());
-            let work = known
-                .map_or_else(|| Work::Posted(task.name(), context.board().post(vec![task])), Work::Known);
-            pass.open.push(Open { members, loan, work });
+        for ((_, members), (first, loan)) in next.into_iter().zip(tasks).rev() {
+            let known = outset.1.outputs.iter().rposition(|own| own.0 == first.name());
+            let work =
+                known.map_or_else(|| Work::Posted(context.board().post(vec![first.clone()])), Work::Known);
+            pass.open.push(Open { members, loan, first, work });
         }
         Ok(())
     }
 
-    /// Takes in the districts that have ended. Any mixture of old and new ones is a plan, and a bound.
-    fn collect(&mut self) -> Result<(), Failure> {
+    /// Takes in the outputs that have come. Any mixture of old and new districts is a plan, and a bound.
+    fn collect(&mut self, context: &dyn Context) -> Result<(), Failure> {
+        let pace = self.pace(context);
         let Self { model, plan, tally, outset: (_, Outset { outputs, .. }), pass: Some(pass), .. } = self
         else {
             return Ok(());
         };
-        for Open { work, .. } in &mut pass.open {
-            if let Work::Posted(name, batch) = work
+        for Open { members, loan, first, work } in &mut pass.open {
+            if let Work::Posted(batch) = work
                 && let Some([output]) = batch.outputs().as_deref()
             {
                 pass.unsaved_bytes += output.len();
-                outputs.push((*name, ByteBuf::from(&output[..])));
+                outputs.iter_mut().filter(|own| own.0 == first.name()).for_each(|own| own.1 = ByteBuf::new());
+                outputs.push((first.name(), ByteBuf::from(&output[..])));
                 *work = Work::Known(outputs.len() - 1);
             }
-        }
-        for Open { members, loan, work } in pass.open.extract_if(.., |own| matches!(own.work, Work::Known(_)))
-        {
-            if let Work::Known(index) = work {
-                put_back((&model.network, plan, tally), &members, &loan, decode(&outputs[index].1)?)?;
+            if let Work::Known(index) = *work {
+                let (output, outcome): (_, Outcome) = (&outputs[index].1, decode(&outputs[index].1)?);
+                if outcome.rest.is_some() {
+                    *work = Work::Posted(context.board().post(vec![sequel(first, output, pace)]));
+                }
+                put_back((&model.network, plan, tally), members, loan, outcome)?;
                 pass.has_news = true;
             }
         }
+        pass.open.retain(|own| matches!(own.work, Work::Posted(_)));
         Ok(())
     }
 
     /// Offers the plan and the bound.
     pub fn show(&mut self, crew: &Crew, context: &mut dyn Context) -> Result<(), Failure> {
-        self.collect()?;
+        self.collect(context)?;
         let Some(pass) = self.pass.as_mut().filter(|pass| pass.has_news) else { return Ok(()) };
         let began = Instant::now();
         self.receipt = self.receipt.or_higher(self.tally.receipt());

@@ -28,7 +28,7 @@ impl Network {
         };
         let (last_edges, only_ways) = rayon::join(
             || find_shortest(graph, routes, (&sites.roots, &is_street), may_enter, &mut points),
-            || only_ways(graph, &sites.roots, &is_street),
+            || only_ways(graph, (&sites.roots, &is_street), may_enter),
         );
         let order = along_routes(graph, &sites.roots, &last_edges);
         let mut numbers = vec![NONE; points.len()];
@@ -115,13 +115,20 @@ fn find_shortest(
 }
 
 /// For each vertex of a dead end, the one edge that it can be entered by, and so is never left by.
-fn only_ways(graph: &Graph, roots: &[u32], is_street: &[bool]) -> Vec<EdgeId> {
+fn only_ways(
+    graph: &Graph,
+    (roots, is_street): (&[u32], &[bool]),
+    may_enter: impl Fn(u32, u32) -> bool,
+) -> Vec<EdgeId> {
     let mut only_ways = vec![NONE; is_street.len()];
     let is_street = |&vertex: &u32| is_street[vertex as usize];
     let mut stack = Vec::from_iter((0..only_ways.len() as u32).filter(is_street));
     while let Some(vertex) = stack.pop() {
         let is_way = |next: &&Neighbour| {
-            next.vertex != vertex && is_street(&next.vertex) && only_ways[next.vertex as usize] != next.edge
+            next.vertex != vertex
+                && is_street(&next.vertex)
+                && only_ways[next.vertex as usize] != next.edge
+                && may_enter(vertex, next.vertex)
         };
         let mut ways = graph.neighbours(vertex).iter().filter(is_way);
         if let (Some(only), None, NONE, Err(_)) =

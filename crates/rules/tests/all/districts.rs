@@ -133,7 +133,8 @@ fn no_prices_of_any_cells_lift_a_tally_past_the_optimum() {
             let is_lent = |&vertex: &u32| cells.contains(&cell_of[vertex as usize]) || random.random();
             let mut vertices = Vec::from_iter((0..cell_of.len() as u32).filter(is_lent));
             vertices.shuffle(random);
-            let (excerpt, loan) = tally.lend(&vertices, &cells).unwrap();
+            let (excerpt, mut loan) = tally.lend(&vertices, &cells).unwrap();
+            let mut rival = tally.lend(&vertices, &cells).unwrap().1;
             let (notary, mut rows) = (excerpt.notary().unwrap(), excerpt.rows.clone());
             for _ in 0..3 {
                 let terms = any_terms(&excerpt, &notary, random);
@@ -144,12 +145,14 @@ fn no_prices_of_any_cells_lift_a_tally_past_the_optimum() {
             let mut damaged = statement();
             if let Some(bound) = damaged.bounds.first_mut() {
                 *bound += 1;
-                assert!(tally.settle(&loan, damaged).is_err(), "seed {seed}");
+                assert!(tally.settle(&mut loan, damaged).is_err(), "seed {seed}");
             }
-            tally.settle(&loan, statement()).unwrap();
+            tally.settle(&mut loan, statement()).unwrap();
             let bound = tally.receipt().bound_at(network.root());
             assert!((before.claim()..=optimum).contains(&bound), "seed {seed}: {bound} and {optimum}");
-            assert!(bound == before.claim() || tally.settle(&loan, statement()).is_err(), "seed {seed}");
+            assert!(bound == before.claim() || tally.settle(&mut rival, statement()).is_err(), "seed {seed}");
+            tally.settle(&mut loan, statement()).unwrap();
+            assert_eq!(tally.receipt().claim(), bound, "seed {seed}: a statement counts once");
             raised += usize::from(bound > before.claim());
         }
         crossing += tally.rows().count();
@@ -161,4 +164,41 @@ fn no_prices_of_any_cells_lift_a_tally_past_the_optimum() {
         assert!(shifted == cell_of || other.restore(tally.save()).is_err(), "seed {seed}");
     }
     assert!(raised > 300 && crossing > 300, "only {raised} were raised, with {crossing} rows between cells");
+}
+
+/// Each step is a task of its own, and each planner lives until it has ended one.
+#[test]
+fn a_long_district_hands_in_its_work_step_by_step_and_successors_go_on_from_there() {
+    let map = country(0, 24);
+    let file = steiner::Instance::parse(
+        map.text().as_bytes(),
+        steiner::Settings::default().with_assurance(Assurance::Verify),
+    );
+    let instance = gridwise_rules::Instance::in_miniature(file.unwrap().into(), 400).unwrap();
+    let (mut presolver, mut heard) = (instance.presolver(0), listener(Cost::MAX));
+    let mut first = next_draft(&mut *presolver, &mut heard).0;
+    let mut left = loop {
+        match next_draft(&mut *presolver, &mut heard) {
+            (draft, all) if all.is_empty() => first = draft,
+            (_, all) => break all,
+        }
+    };
+    assert!(left.len() > 40, "{} steps", left.len());
+    let mut draft = first;
+    while !left.is_empty() {
+        let (mut successor, mut told) = (instance.presolver(1), listener(Cost::MAX));
+        successor.follow(&draft).unwrap();
+        told.board.attend();
+        draft = loop {
+            let slice = successor.run(1, &mut told).unwrap();
+            for notice in told.board.take_notices() {
+                let Notice::Finished(name, _) = notice else { continue };
+                left.swap_remove(left.iter().position(|own| *own == name).expect("no step is done twice"));
+                (told.enough, told.bounds) = (0, vec![1]);
+            }
+            if let Slice::Draft(draft) | Slice::Done(Presolved::Plan(draft)) = slice {
+                break draft;
+            }
+        };
+    }
 }

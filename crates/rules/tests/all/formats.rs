@@ -59,10 +59,12 @@ fn meaning(folder: &Path) -> String {
 
 #[test]
 fn stored_plans_open_and_mean_what_they_did() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("formats/plan-1");
+    let folder = |format: u8| Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("formats/plan-{format}"));
     if std::env::var_os("GRIDWISE_RECORD_FORMATS").is_some() {
-        record(&folder);
+        record(&folder(2));
     }
-    let recorded = fs::read_to_string(folder.join("meaning.txt")).unwrap();
-    assert_eq!(meaning(&folder), recorded, "see \"A format\" in CONTRIBUTING.md");
+    for folder in [1, 2].map(folder) {
+        let recorded = fs::read_to_string(folder.join("meaning.txt")).unwrap();
+        assert_eq!(meaning(&folder), recorded, "see \"A format\" in CONTRIBUTING.md");
+    }
 }

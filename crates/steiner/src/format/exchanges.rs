@@ -37,7 +37,8 @@ impl Exchanges {
         own.chain(self.yards.iter().copied())
     }
 
-    /// One for each separate network that has one. `required` has the sites that must be served, and the roots.
+    /// One for each separate network that has one, and for each root that its own premises overfill.
+    /// `required` has the sites that must be served, and the roots.
     pub fn shortfalls(
         &self,
         (vertices, edges): (usize, impl Iterator<Item = [Vertex; 2]>),
@@ -67,7 +68,15 @@ impl Exchanges {
                 }),
             }
         };
-        networks.into_values().filter_map(shortfall).filter(|own| own.premises > own.capacity).collect()
+        let of_root = |&(root, capacity): &(Vertex, u32)| {
+            let (premises, capacity) = (look_up(&self.premises, root)?.into(), capacity.into());
+            Some(Shortfall { roots: vec![root], premises, capacity, site: Some(root) })
+        };
+        let all =
+            networks.into_values().filter_map(shortfall).chain(self.capacities.iter().filter_map(of_root));
+        let mut all = Vec::from_iter(all.filter(|own| own.premises > own.capacity));
+        all.dedup();
+        all
     }
 }
 
