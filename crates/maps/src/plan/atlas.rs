@@ -4,7 +4,7 @@ use super::detail::Detail;
 use crate::earth::Position;
 use crate::hashing::{HashMap, HashSet};
 use crate::model::buildings::Buildings;
-use crate::model::legend::Stretch;
+use crate::model::legend::{Entry, Stretch};
 use crate::model::limit::Fate;
 use crate::model::lineage::Lineage;
 use crate::model::recipe::Recipe;
@@ -22,6 +22,9 @@ use steiner::format::Amount;
 /// More routes between towns would only grey the map, and stall a browser.
 const MOST_DRAWN_ROUTES: usize = 200_000;
 
+/// An id with more would only lengthen every name.
+const MOST_ZEROS: usize = 20;
+
 /// The class of an edge that the legend does not know.
 pub(super) const ADDED: &str = "added by hand";
 
@@ -37,6 +40,8 @@ pub struct Atlas {
     pub(super) places: Arc<Instance>,
     /// Of a [district](super::district): the number that each of its vertices has in the file, less one.
     pub(super) numbers: Option<Arc<[u32]>>,
+    /// So many go before the number that names a joint, so that no site has that id.
+    pub(super) zeros: usize,
     pub(super) lineage: Lineage,
     pub(super) detail: Detail,
     pub(super) is_geographic: bool,
@@ -95,6 +100,13 @@ impl Town {
     }
 }
 
+/// How many a joint's name needs, to differ from the id in this entry.
+pub(super) fn zeros_beside(entry: &Entry) -> usize {
+    let id = entry.site().map(|site| site.id.as_str()).or(entry.named_vertex().map(|own| own.1));
+    let number = id.and_then(|id| id.strip_prefix('#')).filter(|own| own.parse::<u32>().is_ok());
+    number.map_or(0, |own| 1 + own.bytes().take(MOST_ZEROS).take_while(|&digit| digit == b'0').count())
+}
+
 /// An edge of an answer, found in the file.
 #[derive(Clone)]
 pub(super) struct Laid {
@@ -115,7 +127,8 @@ impl Atlas {
 
     /// For a vertex that nothing else names.
     pub(super) fn name_of(&self, vertex: u32) -> String {
-        format!("#{}", self.numbers.as_ref().map_or(vertex, |all| all[vertex as usize - 1] + 1))
+        let number = self.numbers.as_ref().map_or(vertex, |all| all[vertex as usize - 1] + 1);
+        format!("#{}{number}", "0".repeat(self.zeros))
     }
 
     pub fn is_geographic(&self) -> bool {

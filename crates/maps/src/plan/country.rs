@@ -1,7 +1,7 @@
 //! The plan of a file in pieces, drawn district by district. Neither the graph nor the legend is ever whole in memory, and the
 //! rows are kept packed. They are those of the whole, and in its order (journal/a-countrys-files.md).
 
-use super::atlas::Atlas;
+use super::atlas::{Atlas, zeros_beside};
 use super::detail::Detail;
 use super::district::{self, District, damaged};
 use super::division::Division;
@@ -143,9 +143,16 @@ impl Country {
         }
         tips.sort_unstable();
         let nothing = Arc::new(Instance::excerpt(&Facts::default(), Default::default(), Vec::new()).ok()?);
-        let frame =
+        let mut frame =
             Atlas::of(nothing, Lineage::of_hash(&self.file, &self.hash), entries.into_iter(), || false);
         let division = Division::of(&file, edges, frame.recipe.as_ref()?.has_fees())?;
+        let zeros = |piece| {
+            let legend = file.legend(piece).unwrap_or_default();
+            let marked = memchr::memmem::Finder::new(r##""id":"#"##);
+            let lines = legend.lines().filter(|own| marked.find(own.1).is_some());
+            lines.filter_map(|own| Entry::of_line(own.1)).map(|own| zeros_beside(&own)).max()
+        };
+        frame.zeros = (0..=file.pieces()).into_par_iter().filter_map(zeros).max().unwrap_or(0);
         Some(Laying { file, division, frame: frame.in_detail(self.detail.clone()), tips })
     }
 }

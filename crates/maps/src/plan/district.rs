@@ -204,6 +204,7 @@ impl District {
         let entries = shared.chain(entries.into_iter().map(|entry| entry.1)).map(Some);
         Ok(Atlas {
             numbers: Some(numbers.into()),
+            zeros: frame.zeros,
             recipe: frame.recipe.clone(),
             detail: frame.detail.clone(),
             is_geographic: frame.is_geographic,

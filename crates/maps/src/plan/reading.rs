@@ -1,6 +1,6 @@
 //! Reads a file's legend into an atlas.
 
-use super::atlas::{ADDED, Atlas, Town};
+use super::atlas::{ADDED, Atlas, Town, zeros_beside};
 use super::detail::Detail;
 use crate::amounts::{apportion, decimal, float};
 use crate::hashing::{HashMap, HashSet};
@@ -48,6 +48,7 @@ impl Atlas {
         let mut atlas = Self {
             lineage,
             numbers: None,
+            zeros: 0,
             places: instance.clone(),
             solved: instance.clone(),
             ties: Vec::new(),
@@ -221,6 +222,7 @@ impl Atlas {
     }
 
     fn learn(&mut self, entry: Entry, terms: &mut Terms) {
+        self.zeros = self.zeros.max(zeros_beside(&entry));
         match entry {
             Entry::Geographic => self.is_geographic = true,
             Entry::Note(note) => self.notes.push(note),

@@ -230,8 +230,12 @@ impl Atlas {
 
     /// In the answer's order.
     fn routes(&self, feed: &Feed) -> Vec<Run> {
-        let town =
-            |vertex| self.towns.get(&vertex).cloned().unwrap_or_else(|| Town::numbered("junction", vertex));
+        let town = |vertex| {
+            self.towns
+                .get(&vertex)
+                .cloned()
+                .unwrap_or_else(|| Town { id: self.name_of(vertex), ..Town::numbered("junction", vertex) })
+        };
         let mut edges =
             Vec::from_iter(feed.nodes.iter().enumerate().filter_map(|(end, node)| Some((node.parent?, end))));
         edges.sort_unstable_by_key(|&((_, edge), _)| edge);

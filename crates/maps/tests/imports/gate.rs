@@ -5,10 +5,11 @@ use crate::curves::trace;
 use crate::town::{Solved, Town, layer, lines, point};
 use api::Answer;
 use gridwise_maps::curve::Target;
-use gridwise_maps::plan::{Assumptions, Comparison, Detail, Figures, Outlook, Passed};
+use gridwise_maps::plan::{Assumptions, Comparison, Country, Detail, Figures, Outlook, Passed};
 use gridwise_maps::{Budget, Form, Rules};
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use steiner::{DisjointSets, Instance};
 
 fn street(sites: impl IntoIterator<Item = (f64, Value)>) -> Town {
@@ -217,5 +218,24 @@ fn two_drops_along_one_are_not_both_kept() {
         let drops = summary["table"].as_array().unwrap().iter().find(|row| row["class"] == "drop").unwrap();
         let figures = ["metres_a", "added_metres", "dropped_metres", "metres_b"];
         assert_eq!(figures.map(|name| drops[name].as_f64().unwrap().round()), [40.0, 20.0, 20.0, 40.0]);
+    }
+}
+
+#[test]
+fn no_joint_has_a_sites_id() {
+    let houses =
+        (1..12).map(|id| point([80.0 * f64::from(id), 10.0], json!({"id": format!("#{}", 12 + id)})));
+    let town = Town {
+        sites: layer(houses.chain([point([0.0, 10.0], json!({"id": "x", "source": 1}))])),
+        ..street([])
+    };
+    let (plan, pieces) = (town.plan(), crate::pieces::written(&town.request(), Form::Pieces));
+    let country = Country::new(pieces, Detail::default()).unwrap();
+    let parted = country.lay(&plan.answer).unwrap().draw(&plan.answer, &|_| ()).unwrap().unpacked();
+    for cables in [plan.atlas.plan(&plan.answer).cables.rows, parted.cables.rows] {
+        let ends = BTreeSet::from_iter(
+            cables.iter().flat_map(|own| ["from", "to"].map(|end| own.fields.text(&[end]))),
+        );
+        assert_eq!(ends.len(), cables.len() + 1, "{ends:?}");
     }
 }
