@@ -63,7 +63,7 @@ pub struct Curve<'a> {
     options: BTreeSet<u32>,
     /// By price.
     trials: Vec<Trial>,
-    quick: OnceLock<quick::Quick>,
+    quick: OnceLock<Quick>,
 }
 
 /// A price, and what came of it.
@@ -73,6 +73,14 @@ pub struct Trial {
     tree: Option<Skeleton>,
     /// For each target, which joints its best part keeps.
     parts: Vec<OnceLock<Option<Vec<bool>>>>,
+}
+
+/// A tree to all sites that took no search.
+struct Quick {
+    /// It may break the file's rules, and is only for guesses.
+    guide: Skeleton,
+    /// It has no tree unless the checker has passed one.
+    trial: Trial,
 }
 
 /// A trial that has a tree.

@@ -1,20 +1,13 @@
 //! A tree to all sites that takes no search. The first prices are read off it, and it is the plan of last resort.
 
-use super::{Curve, Price, Trial};
+use super::{Curve, Price, Quick};
 use crate::amounts::decimal;
-use crate::plan::{Passed, Skeleton};
+use crate::plan::Passed;
 use crate::{Budget, ImportError};
 use api::Answer;
 use std::sync::Arc;
 use steiner::graph::EdgeId;
 use steiner::{Assurance, Instance, Ruled, Settings};
-
-pub struct Quick {
-    /// It may break the file's rules, and is only for guesses.
-    pub guide: Skeleton,
-    /// It has no tree unless the checker has passed one.
-    pub trial: Trial,
-}
 
 fn answer(instance: &Instance, edges: &[EdgeId]) -> Answer {
     let edges = instance.stated_edges(edges);

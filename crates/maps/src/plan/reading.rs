@@ -29,6 +29,10 @@ struct Terms {
     tips: HashSet<u32>,
 }
 
+fn untied(solved: &Arc<Instance>, ties: &[(u32, [u32; 2])]) -> Arc<Instance> {
+    if ties.is_empty() { solved.clone() } else { solved.with_ends(ties).into() }
+}
+
 impl Atlas {
     /// `instance` is what `file` was parsed to.
     pub fn new(file: &[u8], instance: Arc<Instance>) -> Self {
@@ -87,7 +91,7 @@ impl Atlas {
         let doubts =
             Vec::from_iter(atlas.instance.doubts().filter(|own| !atlas.notes.contains(own)).cloned());
         atlas.notes.extend(doubts);
-        atlas.instance = atlas.untied(&atlas.solved);
+        atlas.instance = untied(&atlas.solved, &atlas.ties);
         atlas.index_stretches();
         let edges = atlas.edges().take_while(|_| !terms.tips.is_empty());
         let to_tips = Vec::from_iter(edges.filter(|(_, ends)| terms.tips.contains(&ends[1])));
@@ -117,14 +121,20 @@ impl Atlas {
             return None;
         };
         let notes = legend::read_notes(file).collect();
-        let (instance, solved) = (self.untied(&instance), instance);
+        // It may be tied where this one, from release 0.6, is not.
+        let is_moved = |&(edge, ends): &(usize, [u32; 2])| {
+            let moved = instance.graph().edges().get(edge - 1);
+            moved.map(|own| own.ends.map(|end| instance.number_of(end))) != Some(ends)
+        };
+        let moved = self.edges().take_while(|_| !self.forced.is_empty()).filter(is_moved);
+        let ties = Vec::from_iter(moved.map(|(edge, ends)| (edge as u32 - 1, ends)));
+        let (instance, solved) = (untied(&instance, &ties), instance);
         (lineage.variant_of.first() == self.lineage.instance.as_ref()).then(|| {
-            (Self { instance, solved, lineage, notes, price: Some(price.clone()), ..self.clone() }, price)
+            (
+                Self { instance, solved, ties, lineage, notes, price: Some(price.clone()), ..self.clone() },
+                price,
+            )
         })
-    }
-
-    fn untied(&self, solved: &Arc<Instance>) -> Arc<Instance> {
-        if self.ties.is_empty() { solved.clone() } else { solved.with_ends(&self.ties).into() }
     }
 
     fn learn_demands(&mut self, Terms { held, revenues, premises, required, .. }: &Terms) {

@@ -106,7 +106,7 @@ impl Atlas {
 }
 
 impl<'a> Network<'a> {
-    /// `None` if the solver had no choice.
+    /// `None` if the solver had no choice. A forced route may close a ring, and so give a site a second way.
     fn new(atlas: &'a Atlas, laid: &'a [Laid], forgone: &HashSet<u32>) -> Option<Self> {
         let (instance, graph, nothing) = (&atlas.instance, atlas.instance.graph(), Amount::default());
         let (forced, fees) = (HashSet::<_>::from_iter(atlas.forced.values()), site::fees(&atlas.sites));
@@ -133,7 +133,7 @@ impl<'a> Network<'a> {
         };
         let usable = (1..=graph.edges().len()).into_par_iter().filter(|&edge| is_free(edge) || is_paid(edge));
         let usable = Some(atlas.within_terms(Vec::from_par_iter(usable), laid, &is_group))
-            .filter(|usable| usable.len() > laid.len() || atlas.has_rings())?;
+            .filter(|usable| usable.len() > laid.len() || atlas.has_rings() || !forced.is_empty())?;
         let length = |edge: usize| {
             atlas.is_cable(edge).then_some(())?;
             let role = atlas.stretch(edge).map(|own| own.1);

@@ -115,6 +115,10 @@ fn a_variant_of_release_0_6_is_not_drawn_with_a_forced_route_between_two_trees()
         let (edges, cost) = (serde_json::from_str(&edges.to_string()).unwrap(), cost.parse().ok());
         Passed::owning(file.as_bytes(), Answer { edges, cost, ..Answer::default() }).err()
     };
+    let (_, found) = trace(file, Target::parse(Some("100%"), None).unwrap());
+    let features = found[0].1["features"].as_array().unwrap().iter().map(|own| &own["properties"]);
+    let cables = BTreeSet::from_iter(features.filter_map(|own| own["from"].as_str().zip(own["to"].as_str())));
+    assert_eq!(cables, [("#3", "#2"), ("#4", "#3")].into(), "a curve ties it");
     assert!(pass(json!([[2, 3, 0], [3, 4, 10], [2, 5, 5]]), "15").is_none());
     assert!(
         pass(json!([[1, 2, 10], [3, 4, 10], [2, 5, 5]]), "25").unwrap().to_string().contains("forced route")
@@ -238,4 +242,14 @@ fn no_joint_has_a_sites_id() {
         );
         assert_eq!(ends.len(), cables.len() + 1, "{ends:?}");
     }
+}
+
+#[test]
+fn a_forced_route_that_closes_a_ring_makes_no_route_too_long() {
+    // By way of `a`, `c` is 5 km from the exchange. By `b` and `d` it is 1.5, but one cable further.
+    let places = "id,lat,lon,source\nx,48,9,1\na,48.02,9.01,\nb,48,9.007,\nd,48,9.014,\nc,48,9.02,\n";
+    let plan = towns(places, "from,to,cost\nx,a,1\nx,b,1\nb,d,1\nd,c,1\na,c,9\n");
+    let variant = plan.what_if(json!({"force": ["a:c"], "max_route": 3000}));
+    assert_eq!(variant.cost, 13.0);
+    assert!(variant.those("town", "c")[0]["route_metres"].as_f64() < Some(1600.0));
 }

@@ -80,17 +80,18 @@ fn changed(
     budget: &Budget,
 ) -> Result<Variant<Vec<u8>>, api::Error> {
     let Job { file, loaded, answer } = job;
-    let Some(instance) = loaded.file() else {
+    let Some(instance) = loaded.file().cloned() else {
         return Err(ErrorKind::Refused.because("a synthetic tree has no routes"));
     };
     delivery.allow(instance.graph().edges().len())?;
     let form = if delivery.attached { Form::of(&file) } else { Form::Stp };
     let answer = pass(&file, &loaded, answer)?;
+    drop(loaded);
     let atlas = || answer.edges.as_ref().map(|_| Atlas::new(&file, instance.clone()));
     let early = (!change.force.is_empty()).then(atlas).flatten();
     let change =
         Change { laid: early.iter().flat_map(|atlas| atlas.laid_edges(&answer)).collect(), ..change.clone() };
-    let variant = change.apply_in_form(&file, instance, [&answer.name; 2], form, budget);
+    let variant = change.apply_in_form(&file, &instance, [&answer.name; 2], form, budget);
     let mut variant = variant.map_err(|error| bad_input(error).0)?;
     variant.require_plan(&answer).map_err(|error| bad_input(error).0)?;
     if let Some(atlas) = early.or_else(atlas) {
