@@ -2,6 +2,7 @@
 
 pub mod checking;
 mod decimals;
+mod given;
 
 use crate::blueprint::{Blueprint, no_evidence};
 use crate::evidence::{Reading, Text};
