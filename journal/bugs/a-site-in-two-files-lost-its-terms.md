@@ -2,7 +2,7 @@
 
 Class 1. Fixed.
 
-**Seen.** The outside test of formats found four forms. `protect` was lost if only the second file had it, and so was an exchange's `required`. Sites with the ids 1, 2 and so on counted twice. An exchange that was among the sites by name also paid a fee.
+**Seen.** The outside test of formats found four forms. `protect` was lost if only the second file had it, and so was an exchange's `required`. Sites with the ids 1, 2 and so on counted twice. An exchange that was among the sites by name also paid a fee. A later test found that such a site lost its `capacity`.
 
 **Cause.** Sites were matched and merged by a list of terms that was kept by hand. An id that equalled its row's number was taken for no id.
 

@@ -3,6 +3,8 @@
 use crate::earth::{self, Position};
 use crate::error::quote;
 use crate::hashing::{HashMap, HashSet, Hasher};
+use crate::read::gis::is_same_word;
+use crate::read::sheet::columns::CAPACITY;
 use crate::read::site::Site;
 use crate::read::sites::Stated;
 use std::hash::BuildHasher;
@@ -183,7 +185,10 @@ fn clash((one, first): (&Site, &Stated), (other, second): (&Site, &Stated)) -> O
             ("capacity", differ(&one.capacity, &other.capacity)),
             ("required", differ(&first.required, &second.required)),
         ],
-        _ => &[],
+        (is_first, _) => {
+            let (exchange, customer) = if is_first { (one, second) } else { (other, first) };
+            &[("capacity", exchange.capacity.is_none() && customer.capacity == Some(None))]
+        }
     };
     terms.iter().find(|own| own.1).map(|own| own.0)
 }
@@ -245,12 +250,14 @@ fn merge((site, stated): (&mut Site, &mut Stated), (mut later, mut own): (Site, 
     if attributes.json() != site.attributes.json() {
         let mut all = attributes.fields();
         all.extend(&site.attributes.fields());
+        all.retain(|name| !site.is_source || !is_same_word(name, CAPACITY[0]));
         site.attributes = all.into();
     }
     site.revenue = site.revenue.take().or(revenue);
     site.premises = site.premises.or(premises);
     site.opening_cost = site.opening_cost.take().or(opening_cost.filter(|_| is_of_its_kind));
-    site.capacity = site.capacity.or(capacity);
+    site.capacity = site.capacity.or(capacity).or(own.capacity.flatten().filter(|_| site.is_source));
+    stated.capacity = stated.capacity.or(own.capacity);
     // A customer's 0 does not speak for an exchange.
     stated.required = stated.required.or(own.required.filter(|&yes| yes || is_of_its_kind));
     stated.protect = stated.protect.or(own.protect);

@@ -55,7 +55,7 @@ impl Import<'_> {
             ways.add_roads(&roads, reader, &self.hints, &tariffs, &areas, &mut report)?;
             private.extend((!is_osm(&roads)).then_some(first..ways.ways.len()));
         }
-        ways.settle_roads();
+        ways.settle_roads(&mut report);
         if ways.lines.is_empty() {
             return Err(report.no_roads(&self.roads[0], findings));
         }

@@ -6,7 +6,7 @@ use super::request::Import;
 use crate::error::quote;
 use crate::hashing::HashSet;
 use crate::parallel::drop_all;
-use crate::read::gis::{Reader, Tiles};
+use crate::read::gis::{Dataset, Reader, Tiles};
 use crate::read::report::{Kind, Report};
 use crate::read::sheet::columns::Form;
 use crate::read::site::Site;
@@ -27,12 +27,12 @@ impl Import<'_> {
     ) -> Result<(Vec<Site>, bool), ImportError> {
         let (mut gathered, mut has_commas) = (Gathered::default(), false);
         let mut unfound = BTreeSet::from_iter(self.hints.columns.of_sites());
-        for (files, are_exchanges) in [(&self.sites, false), (&self.exchanges, true)] {
+        for (files, form) in [(&self.sites, Form::SITES), (&self.exchanges, Form::EXCHANGES)] {
             let (tiles, mut named) = (Tiles::of(files, reader.budget)?, Vec::new());
             let has_fellows = tiles.iter().count() > 1 || !self.exchanges.is_empty();
             let reader = Reader { has_fellows, ..reader };
             for file in tiles.iter() {
-                let mut sites = Sites::read(&file, Form::SITES, are_exchanges, &self.hints, reader)?;
+                let mut sites = Sites::read(&file, form, &self.hints, reader)?;
                 let account = sites.table.account;
                 if sites.all.is_empty() {
                     account.warn("it has no sites");
@@ -74,6 +74,15 @@ impl Import<'_> {
         if let Some((name, heading)) = unfound.first() {
             let fault = format!("it has no {} to take for `{name}`", quote(heading));
             return Err(ImportError::in_file(self.sites[0].file.name, fault));
+        }
+        let is_of_sites = |own: &&Dataset| {
+            own.layer.is_none() && self.sites.iter().any(|sites| sites.file.bytes == own.file.bytes)
+        };
+        if let Some(own) =
+            self.exchanges.iter().find(is_of_sites).filter(|_| gathered.all.iter().all(|own| own.is_source))
+        {
+            let fault = "it is given for the sites too, so each would be an exchange; give those a layer of their own, or `source` 1";
+            return Err(ImportError::in_file(own.file.name, fault));
         }
         rename_twins(&mut gathered.all, report);
         Ok((gathered.all, has_commas))

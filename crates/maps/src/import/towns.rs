@@ -111,7 +111,7 @@ impl Import<'_> {
         words: &mut Words,
         reader: Reader,
     ) -> Result<(Vec<Town>, Signs), ImportError> {
-        let towns = Sites::read(towns, Form::TOWNS, false, &self.hints, reader)?;
+        let towns = Sites::read(towns, Form::TOWNS, &self.hints, reader)?;
         if towns.all.is_empty() {
             return Err(ImportError::in_file(towns.table.file, "there are no towns in it"));
         }

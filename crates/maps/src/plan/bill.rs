@@ -17,7 +17,7 @@ use steiner::format::Amount;
 pub const SERVED: &str = "served";
 pub const DOES_NOT_PAY: &str = "does_not_pay";
 pub const TOO_FAR: &str = "too_far";
-pub const LEFT_OUT: &str = "left_out";
+pub(crate) use crate::read::gis::LEFT_OUT;
 pub const UNPLANNED: &str = "unplanned";
 pub const CONNECTION: &str = "connection";
 pub const OPENING: &str = "opening";

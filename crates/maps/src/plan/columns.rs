@@ -91,7 +91,8 @@ pub fn fee(site: &Fields) -> Option<Amount> {
     if site.flag(OPENED) == Some(true) && site.flag("source") == Some(true) {
         return amount(site, OPENING_COST).or_else(|| amount(site, &OPENING_COST[..SHAPEFILE_LETTERS]));
     }
-    let is_cut = site.get(&"route_metres"[..SHAPEFILE_LETTERS]).is_some();
+    let is_cut =
+        site.get(&"route_metres"[..SHAPEFILE_LETTERS]).is_some() && site.get("route_metres").is_none();
     amount(site, if is_cut { &FEE[..SHAPEFILE_LETTERS] } else { FEE })
         .filter(|_| site.get("cost_share").is_some())
 }

@@ -143,6 +143,13 @@ impl Tariffs {
         self.rows.iter().flat_map(|row| &row.conditions).any(is_it)
     }
 
+    /// Whether a road is forbidden, and this attribute is its class or one that the row asks for.
+    pub fn forbids_for(&self, name: &str, class: &str, fields: &Fields) -> bool {
+        let asks =
+            |row: &Tariff| super::row::is_class(name) || row.conditions.iter().any(|own| own.0 == name);
+        self.row_of(Line::Road(class, fields)).is_some_and(|row| row.price.is_none() && asks(row))
+    }
+
     pub(super) fn sort(&mut self) {
         self.rows.sort_by_key(|row| std::cmp::Reverse(row.conditions.len()));
     }

@@ -4,7 +4,7 @@ use super::gis::Fields;
 use super::sheet::columns::{ADDRESS_IDS, ID};
 use super::sheet::without_zero;
 use super::site::Site;
-use super::table::{Renames, Table};
+use super::table::Table;
 use crate::ImportError;
 use crate::error::{first_few, quote};
 use crate::hashing::{HashMap, HashSet};
@@ -60,18 +60,19 @@ pub fn french_name(fields: &Fields) -> Option<String> {
     Some(Vec::from_iter(parts.into_iter().flatten()).join(" "))
 }
 
-/// With those that are `left` out already. They stay in the plan, as sites that are not wanted, unless they are `required`.
+/// With those that are `left` out already, of which some are `standing`. They stay in the plan, as sites that are not wanted, unless they are `required`.
 pub fn leave_out_non_premises(
     table: &Table,
-    renames: &Renames,
     mut left: IndexMap<String, Vec<usize>>,
+    standing: &HashSet<usize>,
     sites: &mut [Site],
 ) -> Result<(), ImportError> {
     let text =
         |row: usize, name| table.fields(&table.rows[row]).text(&[name]).unwrap_or_default().to_lowercase();
     let has_positions = is_french(table) && table.has_heading(POSITION);
-    let has_own_ids =
-        table.heading(ID).is_some_and(|heading| ADDRESS_IDS.contains(&heading) && !renames.names(heading));
+    let has_own_ids = table
+        .heading(ID)
+        .is_some_and(|heading| ADDRESS_IDS.contains(&heading) && !table.renames.names(heading));
     let rank = |row| {
         POSITIONS
             .iter()
@@ -107,10 +108,12 @@ pub fn leave_out_non_premises(
             ));
         }
         for &row in &rows {
-            // A forest, or a house that is gone, is in the way of no drop.
             let site = &mut sites[row];
-            (site.is_unwanted, site.premises, site.is_building, site.outline) =
-                (true, Some(0), false, Default::default());
+            site.is_unwanted = true;
+            // A forest, or a house that is gone, is in the way of no drop.
+            if !standing.contains(&row) {
+                (site.premises, site.is_building, site.outline) = (Some(0), false, Default::default());
+            }
         }
         if !rows.is_empty() {
             let rows = first_few(rows.iter().map(|&row| table.row_name(table.rows[row].number)));

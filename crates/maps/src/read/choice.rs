@@ -2,6 +2,15 @@
 
 use crate::error::quote_all;
 
+pub const EXCHANGES: &str = "exchanges";
+
+/// The name to look for: the flag's own if the file has one like it, and else that of its purpose.
+pub fn usual<'a>(names: &[String], flag: &'a str, purpose: &'a str) -> &'a str {
+    // All sites would become exchanges.
+    let is_meant = flag == EXCHANGES || names.iter().any(|own| own.to_lowercase().contains(flag));
+    if is_meant { flag } else { purpose }
+}
+
 /// The layer or sheet that was asked for, or the only one, or the one with the usual name. Beside `sites (2)`, that one
 /// may be half of them.
 pub fn choose(noun: &str, names: &[String], asked: Option<&str>, usual: &str) -> Result<usize, String> {

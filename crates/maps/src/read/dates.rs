@@ -1,5 +1,6 @@
 //! Whether a date has passed. Files write them in any order and to any precision, so each reading must agree.
 
+use std::borrow::Cow;
 use std::str::FromStr;
 use time::{Date, Month, OffsetDateTime};
 
@@ -119,30 +120,52 @@ fn readings(text: &str) -> Option<Vec<Reading>> {
         _ => None,
     };
     let is_decimal = text.parse::<f64>().is_ok() && text.contains('.');
-    Some(match (&Vec::from_iter(runs(|own| own.is_ascii_digit()))[..], named) {
-        (&[own] | &[own, "0"], None) if own.len() == 4 => vec![(year(own)?, None, None)],
+    let date = without_times(text);
+    let numbers = Vec::from_iter(date.split(|own: char| !own.is_ascii_digit()).filter(|own| !own.is_empty()));
+    let (mut all, rest): (_, &[&str]) = match (&numbers[..], named) {
+        (&[own] | &[own, "0"], None) if own.len() == 4 => (vec![(year(own)?, None, None)], &[]),
         // ArcGIS counts milliseconds.
         (&[own] | &[own, "0"], None) if matches!(own.len(), 12 | 13) && own.ends_with("000") => {
             let date = OffsetDateTime::from_unix_timestamp(own.parse::<i64>().ok()? / 1000).ok()?;
-            vec![(date.year(), Some(date.month().into()), Some(date.day()))]
+            (vec![(date.year(), Some(date.month().into()), Some(date.day()))], &[])
         }
         _ if is_decimal => return None,
-        (&[own, ..], None) if matches!(own.len(), 8 | 14) => {
-            vec![(year(&own[..4])?, Some(small(&own[4..6])?), Some(small(&own[6..8])?))]
+        (&[own, ref rest @ ..], None) if matches!(own.len(), 8 | 14) => {
+            (vec![(year(&own[..4])?, Some(small(&own[4..6])?), Some(small(&own[6..8])?))], rest)
         }
-        (&[own], Some(_)) => vec![(year(own)?, named, None)],
-        (&[own, day, ..], Some(_)) if own.len() == 4 => vec![(year(own)?, named, Some(small(day)?))],
-        (&[day, own, ..], Some(_)) => vec![(year(own)?, named, Some(small(day)?))],
+        (&[own], Some(_)) => (vec![(year(own)?, named, None)], &[]),
+        (&[own, day, ref rest @ ..], Some(_)) if own.len() == 4 => {
+            (vec![(year(own)?, named, Some(small(day)?))], rest)
+        }
+        (&[day, own, ref rest @ ..], Some(_)) => (vec![(year(own)?, named, Some(small(day)?))], rest),
         (&[own, month] | &[month, own], None) if own.len() == 4 => {
-            vec![(year(own)?, Some(small(month)?), None)]
+            (vec![(year(own)?, Some(small(month)?), None)], &[])
         }
-        (&[own, month, day, ..], None) if own.len() == 4 => {
-            vec![(year(own)?, Some(small(month)?), Some(small(day)?))]
+        (&[own, month, day, ref rest @ ..], None) if own.len() == 4 => {
+            (vec![(year(own)?, Some(small(month)?), Some(small(day)?))], rest)
         }
-        (&[one, other, own, ..], None) => {
-            let (year, one, other) = (year(own)?, Some(small(one)?), Some(small(other)?));
-            vec![(year, one, other), (year, other, one)]
+        (&[first, second, last, ref rest @ ..], None) => {
+            let (own, one, other) = (year(last)?, Some(small(first)?), Some(small(second)?));
+            let year_first = year(first).zip(small(last)).filter(|_| !date.contains('.'));
+            let year_first = year_first.map(|(own, day)| (own, other, Some(day)));
+            ([(own, one, other), (own, other, one)].into_iter().chain(year_first).collect(), rest)
         }
         _ => return None,
-    })
+    };
+    // A period or a list goes on, perhaps into another year. One number of two digits is a time's zone.
+    let later = rest.iter().enumerate().filter_map(|(place, own)| match own.len() {
+        4 | 8 => year(&own[..4]),
+        _ => year(own).filter(|_| place > 0 && place + 1 == rest.len()),
+    });
+    let later = later.filter(|own| (1901..2100).contains(own));
+    all.extend(later.flat_map(|own| [(own, Some(1), Some(1)), (own, Some(12), Some(31))]));
+    Some(all)
+}
+
+/// With a space for each such as `10:12` or `10:12:00.5`.
+fn without_times(text: &str) -> Cow<'_, str> {
+    let is_of_time = |letter: char| letter.is_ascii_digit() || [':', '.'].contains(&letter);
+    let is_time = |run: &&str| run.split_once(':').is_some_and(|own| (1..=2).contains(&own.0.len()));
+    let times = text.split(|letter| !is_of_time(letter)).filter(is_time);
+    times.fold(text.into(), |text, own| text.replacen(own, " ", 1).into())
 }

@@ -35,8 +35,17 @@ struct Entries {
     /// Files, and the currencies of their amounts.
     currencies: IndexSet<(String, String)>,
     /// Each flag of an answer, with a value that is for a column of some layer.
-    heeded: IndexSet<(&'static str, String)>,
+    heeded: IndexMap<(&'static str, String), Heed>,
     questions: Vec<Question>,
+}
+
+/// What became of an answer whose column some layer has. Of all layers, the last of these holds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heed {
+    /// No feature has its value, and it can have been meant for none.
+    Idle,
+    Doubtful,
+    Met,
 }
 
 /// A feature that one flag passed over.
@@ -117,8 +126,11 @@ impl Account<'_> {
         });
     }
 
-    pub fn heed(self, flag: &'static str, answer: &str) {
-        self.enter(|all| all.heeded.insert((flag, answer.into())));
+    pub fn heed(self, flag: &'static str, answer: &str, heed: Heed) {
+        self.enter(|all| {
+            let known = all.heeded.entry((flag, answer.into())).or_insert(heed);
+            *known = heed.max(*known);
+        });
     }
 
     /// The import goes on only to find its other questions.
@@ -169,8 +181,8 @@ impl Ledger {
         ))
     }
 
-    pub fn is_heeded(&self, flag: &'static str, answer: &str) -> bool {
-        self.entries().heeded.contains(&(flag, answer.into()))
+    pub fn heed_of(&self, flag: &'static str, answer: &str) -> Option<Heed> {
+        self.entries().heeded.get(&(flag, answer.into())).copied()
     }
 
     pub fn questions(&self) -> Vec<Question> {

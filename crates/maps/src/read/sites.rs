@@ -6,6 +6,7 @@ use super::sheet::columns::{
     CAPACITY, Form, ID, LATITUDE, LONGITUDE, NAME, OPENING_COST, PREMISES, PROTECT, REQUIRED, REVENUE, SERVE,
     SOURCE, X, Y,
 };
+use super::sheet::without_zero;
 use super::site::Site;
 use super::standing::Standing;
 use super::table::{Cell, Hints, Numbers, Row, Table, yes_or_no};
@@ -55,18 +56,20 @@ pub struct Stated {
     pub counts_from: Option<u8>,
     pub required: Option<bool>,
     pub protect: Option<bool>,
+    /// Of a site that another file may make an exchange. The inner `None` is a cell that is no plain count.
+    pub capacity: Option<Option<u32>>,
 }
 
 impl<'a> Sites<'a> {
-    /// There may be none. All `are_exchanges` in a file of those.
+    /// There may be none.
     pub fn read(
         dataset: &Dataset<'a>,
         form: Form,
-        are_exchanges: bool,
         hints: &'a Hints,
         reader: Reader<'a>,
     ) -> Result<Self, ImportError> {
         let (mut table, budget) = (Table::read(dataset, form, Purpose::Sites, hints, reader)?, reader.budget);
+        let are_exchanges = form.name == Form::EXCHANGES.name;
         if table.rows.is_empty() {
             return Ok(Self { all: Vec::new(), table, doubt_of_axes: None });
         }
@@ -101,8 +104,9 @@ impl<'a> Sites<'a> {
             ));
         }
         require_serve(&table, &all)?;
-        let Standing { left, headings } = Standing::of(&table, is_osm, are_exchanges, hints, budget)?;
-        addresses::leave_out_non_premises(&table, &table.renames, left, &mut all)?;
+        let Standing { left, unwanted, headings } =
+            Standing::of(&table, is_osm, are_exchanges, hints, budget)?;
+        addresses::leave_out_non_premises(&table, left, &unwanted, &mut all)?;
         let read = headings.iter().map(String::as_str).chain(addresses::read_columns(&table).iter().copied());
         table.say_unread(&Vec::from_iter(read));
         exchanges::read_terms(&table, &mut all)?;
@@ -117,7 +121,9 @@ impl<'a> Sites<'a> {
         let counts_from = [0, 1].into_iter().find(counts);
         let stated = |row| {
             let [required, protect] = [REQUIRED, PROTECT].map(|own| yes_or_no(table.cell(row, own).text));
-            Stated { has_id: !table.is_numbered(row, ID), counts_from, required, protect }
+            let capacity = Some(table.cell(row, CAPACITY).text).filter(|own| !is_blank(own));
+            let capacity = capacity.map(|own| without_zero(own).unwrap_or(own).parse().ok());
+            Stated { has_id: !table.is_numbered(row, ID), counts_from, required, protect, capacity }
         };
         table.rows.par_iter().map(stated).collect()
     }

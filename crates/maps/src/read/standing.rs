@@ -1,19 +1,24 @@
 //! Which rows of a file of sites are no premises: what a register keeps of the past, and what the user has left out.
 
-use super::gis::{Purpose, is_of_plan};
+use super::gis::{Fields, LEFT_OUT, Purpose, is_of_plan};
 use super::kinds::{Setting, Sieve, Status};
 use super::records::OF_TAGS;
 use super::schema::{OURS, Schema, has_heading};
 use super::sheet::columns::SERVE;
+use super::sheet::renames::STATUS;
 use super::table::{Hints, Row, Table};
 use crate::error::quote;
+use crate::hashing::HashSet;
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
+use rayon::prelude::*;
 
 #[derive(Default)]
 pub struct Standing {
     /// The rows that are left out, by what they are.
     pub left: IndexMap<String, Vec<usize>>,
+    /// Those of them that stand all the same, and only are not wanted.
+    pub unwanted: HashSet<usize>,
     /// The columns that were read for that.
     pub headings: Vec<String>,
 }
@@ -47,16 +52,24 @@ impl Standing {
         }
         let is_bound = |heading: &str, _: &str| table.binds(heading);
         let setting = Setting {
+            are_exchanges,
             is_own_list: table.is_sheet() || is_osm,
             is_chosen: are_exchanges || table.heading(SERVE) == Some(SERVE[0]),
             ..Setting::new(Purpose::Sites, hints, table.account, &is_bound)
         };
-        let fields = |row: &Row| Some(table.fields(row)).filter(|own| !is_of_plan(own));
+        // A plan does not say whether its `left_out` was not wanted, or was out of reach.
+        let of_plan = |own: Fields| Fields::default().with(STATUS, own.cell(STATUS));
+        let is_left_out = |own: Fields| is_of_plan(&own) && own.cell(STATUS).as_deref() == Some(LEFT_OUT);
+        let has_left_out = has_status && table.rows.par_iter().any(|row| is_left_out(table.fields(row)));
+        let fields = |row: &Row| match table.fields(row) {
+            own if is_of_plan(&own) => has_left_out.then(|| of_plan(own)),
+            own => Some(own),
+        };
         let sieve = Sieve::new(&table.rows, fields, |_| None, setting, budget)?;
         if table.is_sheet() && sieve.schema.is_none() && sieve.is_idle() {
             say_row_for_row(table);
         }
-        let mut left = IndexMap::<_, Vec<_>>::new();
+        let (mut left, mut unwanted) = (IndexMap::<_, Vec<_>>::new(), HashSet::default());
         let rows = if sieve.is_idle() { &[] } else { &table.rows[..] };
         let status = |row: &Row| fields(row).map(|own| sieve.status(|heading| own.text(&[heading])));
         for (row, status) in crate::parallel::in_order(rows, status).enumerate() {
@@ -66,9 +79,10 @@ impl Standing {
             let what = published
                 .and_then(|own| own.left_are.clone())
                 .unwrap_or_else(|| format!("sites that are left out for their {}", quote(heading)));
+            unwanted.extend((!sieve.denies(&reasons)).then_some(row));
             left.entry(what).or_default().push(row);
         }
-        Ok(Self { left, headings: sieve.read_headings().map(str::to_owned).collect() })
+        Ok(Self { left, unwanted, headings: sieve.read_headings().map(str::to_owned).collect() })
     }
 }
 

@@ -6,9 +6,12 @@ use crate::hashing::{HashMap, HashSet, Hasher};
 use crate::join::Line;
 use crate::read::gis::Fields;
 use crate::read::schema::{OURS, is_heading};
-use crate::read::sheet::without_zero;
 use crate::read::tags::level::LEVELS;
+use crate::read::word::is_blank;
 use indexmap::IndexMap;
+use std::collections::BTreeSet;
+
+const GROUND: &str = "0";
 
 /// Each end of a road that has a level or a node: where it is, and which.
 pub type Marks = [Option<(Position, String)>; 2];
@@ -21,20 +24,25 @@ pub enum Ends {
 
 impl Ends {
     pub fn of(headings: &[String]) -> Option<Self> {
-        let find = |pairs: &[[String; 2]]| {
-            let own = |name| headings.iter().find(|own| is_heading(name, own)).cloned();
-            pairs.iter().find_map(|[first, last]| Some([own(first)?, own(last)?]))
-        };
-        let ours = &OURS.headings;
-        find(&ours.end_levels).map(Self::Levels).or_else(|| find(&ours.end_nodes).map(Self::Nodes))
+        let own = |name: &String| headings.iter().find(|own| is_heading(name, own)).cloned();
+        // A layer that leaves the ground blank may have nothing under one of them.
+        let levels = OURS.headings.end_levels.iter().find(|pair| pair.iter().any(|name| own(name).is_some()));
+        let nodes =
+            || OURS.headings.end_nodes.iter().find_map(|[first, last]| Some([own(first)?, own(last)?]));
+        let levels = levels.map(|pair| pair.each_ref().map(|name| own(name).unwrap_or_else(|| name.clone())));
+        levels.map(Self::Levels).or_else(|| nodes().map(Self::Nodes))
     }
 
     pub fn read(&self, polyline: &[Position], fields: &Fields) -> Marks {
         let (Self::Levels(headings) | Self::Nodes(headings)) = self;
         let ends = [polyline[0], polyline[polyline.len() - 1]].map(earth::to_centimetres);
         [0, 1].map(|end| {
-            let text = fields.text(&[&headings[end]])?;
-            Some((ends[end], without_zero(&text).unwrap_or(&text).to_owned()))
+            let text = fields.text(&[&headings[end]]).filter(|own| !is_blank(own))?;
+            let is_whole = |(whole, rest): &(&str, &str)| {
+                whole.parse::<i64>().is_ok() && rest.bytes().all(|own| own == b'0')
+            };
+            let whole = text.split_once(['.', ',']).filter(is_whole).map_or(&*text, |own| own.0);
+            Some((ends[end], whole.trim_start_matches('+').to_owned()))
         })
     }
 }
@@ -67,15 +75,35 @@ impl Marked {
         if let Ends::Levels(_) = ends { &mut self.levels } else { &mut self.nodes }.push(mark);
     }
 
-    /// Gives the lines' ends their storeys.
-    pub fn part(&self, lines: &mut [Line]) {
+    /// Gives the lines' ends their storeys. Returns a line and its end wherever levels differ that are not understood.
+    pub fn part(&mut self, lines: &mut [Line]) -> Vec<(usize, Position)> {
         match have_one_numbering(&self.nodes, lines) {
-            true => part(&self.nodes, false, lines),
-            false => {
-                self.nodes.chunk_by(|one, next| one.file == next.file).for_each(|own| part(own, false, lines))
+            true => drop(part(&self.nodes, false, lines)),
+            false => self
+                .nodes
+                .chunk_by(|one, next| one.file == next.file)
+                .for_each(|own| drop(part(own, false, lines))),
+        }
+        self.mark_ground(lines);
+        part(&self.levels, true, lines)
+    }
+
+    /// An end with no level is on the ground if the files never write that, or if a road leads on from it with none too.
+    fn mark_ground(&mut self, lines: &[Line]) {
+        let raised = self.levels.iter().filter(|own| own.text != GROUND);
+        let mut blanks = HashMap::from_iter(raised.map(|own| (own.place(lines), Vec::new())));
+        let marked = self.levels.iter().filter(|own| blanks.contains_key(&own.place(lines)));
+        let marked = HashSet::from_iter(marked.map(|own| (own.line, own.end)));
+        for line in (0..lines.len()).filter(|&own| lines[own].level == 0).take_while(|_| !marked.is_empty()) {
+            for mark in (0..2).map(|end| Mark { file: 0, line, end, text: String::new() }) {
+                let all = blanks.get_mut(&mark.place(lines)).filter(|_| !marked.contains(&(line, mark.end)));
+                all.into_iter()
+                    .zip([mark])
+                    .for_each(|(all, own)| all.push(Mark { text: GROUND.into(), ..own }));
             }
         }
-        part(&self.levels, true, lines);
+        let is_written = self.levels.iter().any(|own| own.text == GROUND);
+        self.levels.extend(blanks.into_values().filter(|own| own.len() > 1 || !is_written).flatten());
     }
 }
 
@@ -91,9 +119,10 @@ fn have_one_numbering(nodes: &[Mark], lines: &[Line]) -> bool {
     balance >= 0
 }
 
-fn part(marks: &[Mark], are_levels: bool, lines: &mut [Line]) {
+/// Returns an end at each place that it is not sure of.
+fn part(marks: &[Mark], are_levels: bool, lines: &mut [Line]) -> Vec<(usize, Position)> {
     let (mut at_place, mut place_of) = (HashMap::<_, Vec<&Mark>>::default(), HashMap::default());
-    let mut seen = HashSet::default();
+    let (mut seen, mut unsure) = (HashSet::default(), BTreeSet::new());
     // A road that two files have counts once.
     for mark in marks.iter().filter(|own| seen.insert((own.line, own.end))) {
         let at = mark.place(lines);
@@ -107,15 +136,21 @@ fn part(marks: &[Mark], are_levels: bool, lines: &mut [Line]) {
         let mut groups = IndexMap::<_, Vec<_>, Hasher>::default();
         ends.iter().for_each(|own| groups.entry(&*own.text).or_default().push(own));
         let is_sure = |(text, group): (&&str, &Vec<_>)| match are_levels {
+            // A word, such as `bridge`, is sure if a road leads on under it.
+            true if text.contains(char::is_alphabetic) => group.len() > 1,
             true => text.parse().is_ok_and(|level| LEVELS.contains(&level)),
             // Some programs draw a line against its direction, and two tiles number the node on their border apart.
             false => place_of[text].is_some() && group.len() > 1,
         };
         if groups.iter().all(is_sure) {
-            groups.sort_by_key(|text, _| *text != "0");
+            groups.sort_by_key(|text, _| *text != GROUND);
             for (storey, group) in groups.into_values().enumerate() {
                 group.into_iter().for_each(|own| lines[own.line].storeys[own.end] = storey as u32 + 1);
             }
+        } else {
+            unsure.insert((ends[0].line, ends[0].end));
         }
     }
+    let at = |line: &Line, end| line.positions[end * (line.positions.len() - 1)];
+    unsure.into_iter().map(|(line, end)| (line, at(&lines[line], end))).collect()
 }

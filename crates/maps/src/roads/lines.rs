@@ -144,6 +144,12 @@ impl Sorter<'_> {
         };
         let value = |heading: &str| fields.text(&[heading]).or_else(|| own?.text(&[heading]));
         let Status::Absent(reasons) = self.sieve.status(value) else { return Ok(class) };
+        // One that may not be dug for its class is still there, and in the way of drops.
+        if !self.sieve.denies(&reasons)
+            && reasons.iter().all(|own| self.tariffs.forbids_for(&own.0, &class, fields))
+        {
+            return Ok(class);
+        }
         // A tariff keeps a road that is planned. What the user has left out stays out.
         match reasons.into_iter().find(|saying| !OURS.is_unbuilt(&saying.1) || !is_named(saying)) {
             Some(saying) => Err((Kind::Unbuilt, saying)),

@@ -200,8 +200,11 @@ impl Ways {
     }
 
     /// Once the last file of roads has been added.
-    pub fn settle_roads(&mut self) {
-        self.marked.part(&mut self.lines);
+    pub fn settle_roads(&mut self, report: &mut Report) {
+        for (line, at) in self.marked.part(&mut self.lines) {
+            let detail = "the ends here have levels that differ and are not understood, and were joined";
+            report.add(Kind::UnknownWord, &self.ways[self.way_of_line[line]].name, detail, Some(at));
+        }
         drop_aside((std::mem::take(&mut self.drawn), std::mem::take(&mut self.marked)));
     }
 

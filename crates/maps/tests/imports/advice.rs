@@ -24,7 +24,7 @@ fn a_sequence_may_have_one_feature_and_json_may_be_in_utf_16() {
 fn a_sheet_of_equipment_is_told_of_no_flag() {
     let sheet = "kind;capacity;price\ncabinet;96;2.200\nsplitter;32;150\ncable;12;1\n";
     let two_prices = "kind,capacity,price,cost\ncabinet,96,1,2\n";
-    let book = workbook(&[("One", "kind,price"), ("Other", "kind,price")]);
+    let book = workbook(&[("One", "kind|price"), ("Other", "kind|price")]);
     for (file, advice) in [
         (sheet.as_bytes(), "with no mark"),
         (sheet.replace("capacity", "size").as_bytes(), "that heading"),

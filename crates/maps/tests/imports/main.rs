@@ -3,6 +3,7 @@
 mod accounts;
 mod addresses;
 mod advice;
+mod answers;
 mod bids;
 mod bills;
 mod bindings;

@@ -155,7 +155,8 @@ fn an_exchange_is_known_among_the_sites_by_its_name_and_files_may_not_contradict
         own["properties"]["name"] = "Hall".into();
         layer([own, point([500.0, -10.0], json!({"name": "Farm"}))])
     };
-    assert_eq!(count(&[hall(json!({}))], &[hall(json!({}))]), Ok(2));
+    assert_eq!(count(&[hall(json!({}))], &[hall(json!({"capacity": 9}))]), Ok(2));
+    assert!(count(&[hall(json!({}))], &[hall(json!({}))]).unwrap_err().contains("each would be an exchange"));
     assert!(
         count(&[hall(json!({"protect": 0})), hall(json!({"protect": 1}))], &[])
             .unwrap_err()
@@ -190,4 +191,51 @@ fn an_answer_may_name_its_file() {
         (answered(town, &["built a.json:vaihe=k", "built b.json:vaihe!=k"]), [duct(0.0), duct(100.0)]);
     let imported = Import { existing: named(&files), ..town.request() }.run(&Budget::unlimited()).unwrap();
     Solved::new(imported.file).assert_costs(200.0);
+}
+
+#[test]
+fn a_level_may_have_decimals_or_be_a_word_and_the_ground_may_be_blank() {
+    let (sites, mut dice) = ([sites(&[[0., 0.], [500., -300.]])], Pcg64Mcg::seed_from_u64(2));
+    let with =
+        |[low, high]: [&str; 2]| links("level", [[low, high], [high, low], [low; 2], [low; 2], [low; 2]]);
+    for levels in [["0.000000", "1.000000"], ["", "1"], ["NULL", "-1,00"], ["ground", "bridge"]] {
+        for _ in 0..8 {
+            let roads = split(&with(levels), &mut dice, Value::clone);
+            solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(2400.0);
+        }
+    }
+    let plan = solved([&[layer(with(["210.5", "216"]))], &sites, &[]], &Hints::default()).unwrap();
+    assert_eq!(plan.found("unknown_word").len(), 1);
+}
+
+#[test]
+fn a_site_that_another_file_makes_an_exchange_keeps_its_capacity() {
+    let plan = |capacity: Value| {
+        let home = |id, east| point([east, 0.0], json!({"id": id}));
+        let sites = [layer([
+            point([0.0, 0.0], json!({"id": "x", "capacity": capacity})),
+            home("a", 100.0),
+            home("b", 200.0),
+        ])];
+        solved([&ring(), &sites, &[layer([home("x", 0.0), home("y", 1000.0)])]], &Hints::default())
+    };
+    plan(json!(1)).unwrap().assert_costs(900.0);
+    assert!(plan(json!("1.000")).err().unwrap().contains("`capacity`"));
+}
+
+#[test]
+fn a_tile_that_has_none_of_what_is_to_be_kept_is_asked_about() {
+    let tile =
+        |east: f64, zone| format!("lon,lat,zone\n{},48,{zone}\n", degrees([east, 0.0])[0]).into_bytes();
+    let (sites, hints) = ([tile(0.0, "North"), tile(900.0, "South")], |own: &str| Hints {
+        serve: vec![own.into()],
+        ..Hints::default()
+    });
+    assert!(
+        solved([&ring(), &sites, &[]], &hints("zone=North"))
+            .err()
+            .unwrap()
+            .contains("b.json: it is not known")
+    );
+    solved([&ring(), &sites, &[]], &hints("zone!=South")).unwrap().assert_costs(0.0);
 }

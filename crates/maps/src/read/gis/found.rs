@@ -10,7 +10,7 @@ use super::system::Stated;
 use crate::Budget;
 use crate::earth::Position;
 use crate::error::quote;
-use crate::read::choice::choose;
+use crate::read::choice::{self, choose};
 use crate::read::given::Given;
 use crate::read::ledger::Account;
 use std::cell::OnceCell;
@@ -28,6 +28,7 @@ pub struct Found<'a> {
     pub(super) account: Account<'a>,
     /// It picks the layer, and the members of a collection. No feature of a layer is dropped for it.
     pub(super) purpose: Purpose,
+    pub(super) flag: &'static str,
     pub(super) layer: Option<&'a str>,
     pub(super) chosen: &'a OnceCell<String>,
     /// All that the file has.
@@ -48,7 +49,7 @@ impl Found<'_> {
     }
 
     pub(super) fn choose(&self, layers: &[String]) -> Result<usize, Fault> {
-        let usual = self.purpose.usual_layer();
+        let usual = choice::usual(layers, self.flag, self.purpose.usual_layer());
         if layers.is_empty() {
             Err(format!("no layer has the right shapes for {usual}"))?;
         }
@@ -62,7 +63,9 @@ impl Found<'_> {
     /// For a file that is one layer, perhaps with a name of its `own`. Any other name was meant to pick a part of it.
     pub(super) fn choose_all(&self, own: &str) -> Result<(), Fault> {
         match self.layer.filter(|&asked| {
-            ![own, self.purpose.usual_layer(), "towns", "routes"].iter().any(|name| is_same_word(name, asked))
+            ![own, self.purpose.usual_layer(), self.flag, "towns", "routes"]
+                .iter()
+                .any(|name| is_same_word(name, asked))
         }) {
             Some(asked) => Err(format!("it has no layer {}; leave that out", quote(asked)))?,
             None => Ok(()),

@@ -18,6 +18,8 @@ use serde_json::value::RawValue;
 /// The most that parsing takes for each byte of a whole file, and of one feature.
 const LIST_GROWTH: usize = 16;
 const FEATURE_GROWTH: usize = 100;
+/// What a collection says of itself lies within so many bytes of an end.
+const END_BYTES: usize = 1024;
 
 #[derive(Default, Deserialize)]
 struct Object<'a> {
@@ -86,6 +88,17 @@ pub fn read(Source { name, bytes }: Source, found: &mut Found) -> Result<(), Fau
             Err("more follows its FeatureCollection; give each collection as a file of its own")?;
         }
         object = Object { features: Some(features.collect::<Result<_, _>>()?), ..Object::default() };
+    }
+    // ArcGIS says so before or after the features. The other pages may be further files.
+    let is_cut = |own: &[u8]| memchr::memmem::find(own, br#""exceededTransferLimit":true"#).is_some();
+    let ends = [&bytes[..bytes.len().min(END_BYTES)], &bytes[bytes.len().saturating_sub(END_BYTES)..]];
+    if ends
+        .iter()
+        .any(|own| is_cut(&Vec::from_iter(own.iter().copied().filter(|own| !own.is_ascii_whitespace()))))
+    {
+        let words = "is only a part of its layer, since the server that sent it had reached its limit";
+        found.account.warn(format!("it {words}"));
+        found.account.note(words);
     }
     object.name.map_or_else(|| found.choose_file(name), |own| found.choose_all(&Fields::plain(own)))?;
     // By RFC 7946 it is in WGS 84.

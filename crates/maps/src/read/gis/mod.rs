@@ -46,8 +46,8 @@ pub(crate) use format::{is_shapefile, is_sheet};
 pub use geometry::{Geometry, Shape};
 pub use gzip::unpacked;
 pub(crate) use of_plan::{
-    OF_ROAD, OWN_TRENCH, PREMISES_BEYOND, RATE, ROAD_PREFIX, is_a_plans_column, is_borrowed, is_dropped,
-    is_equipment, is_of_plan, strip_plan,
+    LEFT_OUT, OF_ROAD, OWN_TRENCH, PREMISES_BEYOND, RATE, ROAD_PREFIX, is_a_plans_column, is_borrowed,
+    is_dropped, is_equipment, is_of_plan, strip_plan,
 };
 pub(crate) use osm::{RAILS, WATERS, is_barrier};
 pub(crate) use purpose::Purpose;

@@ -7,6 +7,8 @@ use super::unused_duct;
 pub const OWN_TRENCH: &str = "own_trench";
 /// Each cable has it since 0.4. A Shapefile keeps ten letters.
 pub const PREMISES_BEYOND: &[&str] = &["premises_beyond", "premises_b"];
+/// The status of a site that is no part of the problem.
+pub const LEFT_OUT: &str = "left_out";
 /// The price of a metre.
 pub const RATE: &str = "rate";
 /// Goes before the name of a road's attribute, if a plan has a column of that name itself, or its planner may add one.

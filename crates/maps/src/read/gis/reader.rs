@@ -38,16 +38,31 @@ pub struct Reader<'a> {
     pub shares: bool,
     /// Whether it reads one of several files of sites, so that a heading that the user named may be for another.
     pub has_fellows: bool,
+    /// What it reads for, if the purpose does not say.
+    pub flag: Option<&'static str>,
 }
 
 impl<'a> Reader<'a> {
     /// For a file of our own.
     pub fn plain(budget: &'a Budget) -> Self {
-        Self { crs: None, renames: &NO_RENAMES, ledger: None, budget, shares: false, has_fellows: false }
+        Self {
+            crs: None,
+            renames: &NO_RENAMES,
+            ledger: None,
+            budget,
+            shares: false,
+            has_fellows: false,
+            flag: None,
+        }
     }
 
     pub fn account(self, file: Source<'a>) -> Account<'a> {
         Account { file: file.name, size: file.bytes.len(), ledger: self.ledger }
+    }
+
+    fn flag_of(self, purpose: Purpose) -> &'static str {
+        let is_existing = purpose == Purpose::Cables && self.ledger.is_some();
+        self.flag.unwrap_or(if is_existing { Form::EXISTING.name } else { purpose.usual_layer() })
     }
 
     /// With the lines that belong to them in the file's other layers.
@@ -99,7 +114,11 @@ impl<'a> Reader<'a> {
     ) -> Result<Contents, ImportError> {
         let Source { name, bytes } = dataset.file;
         if is_sheet(bytes, self.budget)? {
-            let expected = Expected { form: Form::of_shapes(purpose.usual_layer()), renames: self.renames };
+            let expected = Expected {
+                form: Form::of_shapes(purpose.usual_layer()),
+                renames: self.renames,
+                flag: self.flag_of(purpose),
+            };
             let sheet = Sheet::read(self.account(dataset.file), bytes, dataset.layer, expected, self.budget);
             // Any file passes for a damaged sheet. Only one with shapes is worth mending.
             let is_other = || Format::of(bytes).is_none() && !wkt::is_mentioned(bytes);
@@ -162,10 +181,12 @@ impl<'a> Reader<'a> {
     ) -> Result<Contents, ImportError> {
         let (layers, features, twins) = Default::default();
         let (account, layer, budget) = (self.account(dataset.file), dataset.layer, self.budget);
+        let flag = self.flag_of(purpose);
         let mut found = Found {
             budget,
             account,
             purpose,
+            flag,
             layer,
             chosen,
             layers,
@@ -178,7 +199,15 @@ impl<'a> Reader<'a> {
             let unit = read(&mut found)?;
             found.place(self.crs)?;
             Ok(match unit {
-                Unit::Placemark => folders::choose(&mut found.features, purpose, layer, account)?,
+                Unit::Placemark => {
+                    let is_own =
+                        |own: &Feature| own.folders().iter().any(|name| folders::is_asked(name, flag));
+                    // The folders of cable are asked about.
+                    let has_own = flag != purpose.usual_layer()
+                        && purpose != Purpose::Cables
+                        && found.features.iter().any(is_own);
+                    folders::choose(&mut found.features, purpose, layer.or(has_own.then_some(flag)), account)?
+                }
                 _ if !self.shares => BTreeMap::new(),
                 Unit::Feature => strays(&mut found.features, purpose, "feature"),
                 Unit::Row => strays(&mut found.features, purpose, "row"),

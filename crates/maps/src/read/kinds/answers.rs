@@ -1,12 +1,11 @@
 //! What the user has said of a layer's kinds, with `--built`, `--dig` or `--serve`.
 
-use super::census::{Census, Values, kind};
+use super::census::{Census, Kinds, Values};
 use crate::ImportError;
 use crate::error::quote;
-use crate::read::dates::Day;
 use crate::read::gis::{Fields, Purpose, is_same_word};
 use crate::read::given::is_called;
-use crate::read::ledger::{Account, Ledger};
+use crate::read::ledger::{Account, Heed, Ledger};
 use crate::read::schema::is_value;
 use crate::read::table::Hints;
 use rayon::prelude::*;
@@ -39,6 +38,13 @@ pub fn given<'a>(
     })
 }
 
+/// The heading and the value of each that names both.
+pub fn named<'a>(given: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<(&'a str, &'a str)> {
+    let all = given.filter_map(|own| own.1.split_once('='));
+    let all = all.map(|(heading, value)| (heading.trim_end_matches('!'), value.trim()));
+    all.filter(|own| own.1 != FILLED).collect()
+}
+
 /// Whether an answer names this heading, in some file.
 pub fn is_about(answer: &str, heading: &str) -> bool {
     let Some((named, _)) = answer.split_once('=') else { return false };
@@ -61,6 +67,8 @@ pub struct Answer<'a> {
     left: Vec<&'a str>,
     /// Whether the user named the column, and not only a value.
     pub has_heading: bool,
+    /// Whether the column has one of the values. If not, it is no answer for this layer.
+    pub is_met: bool,
 }
 
 fn fits(given: &str, value: &str) -> bool {
@@ -69,16 +77,15 @@ fn fits(given: &str, value: &str) -> bool {
 }
 
 impl<'a> Answer<'a> {
-    /// `None` unless the column has one of the values, so that a misspelt answer brings the question back. A value without
-    /// a heading is for a column that `takes_bare` it.
+    /// A value without a heading is for a column that `takes_bare` it.
     pub fn of(
         given: impl Iterator<Item = (&'a str, &'a str)>,
         (heading, values): (&str, &Values),
         has_blanks: bool,
         takes_bare: impl Fn(&str) -> bool,
         (flag, account): (&'static str, Account),
-    ) -> Option<Self> {
-        let mut answer = Self::default();
+    ) -> Self {
+        let (mut answer, mut all) = (Self::default(), Vec::new());
         for (whole, text) in given {
             let (list, value) = match text.split_once('=') {
                 Some((name, value)) if is_same_word(name.trim_end_matches('!'), heading) => {
@@ -88,13 +95,35 @@ impl<'a> Answer<'a> {
                 None if takes_bare(text) => (&mut answer.kept, text.trim()),
                 _ => continue,
             };
-            account.heed(flag, whole);
             list.push(value);
+            all.push((whole, value, text.contains('=')));
         }
-        let is_met = |own: &&str| {
-            *own == FILLED || values.all().chain(has_blanks.then_some("")).any(|value| fits(own, value))
-        };
-        answer.kept.iter().chain(&answer.left).any(is_met).then_some(answer)
+        for (whole, own, has_heading) in all {
+            let is_met =
+                own == FILLED || values.all().chain(has_blanks.then_some("")).any(|value| fits(own, value));
+            // It may be a misspelling of any value that nothing names.
+            let is_doubtful =
+                || has_heading && (values.has_more || values.all().any(|own| answer.says(own).is_none()));
+            account.heed(
+                flag,
+                whole,
+                if is_met {
+                    Heed::Met
+                } else if is_doubtful() {
+                    Heed::Doubtful
+                } else {
+                    Heed::Idle
+                },
+            );
+            answer.is_met |= is_met;
+        }
+        answer
+    }
+
+    /// Whether it lists what counts under this heading, and the layer has none of that. It may be a tile with nothing to keep, or
+    /// have another meaning for that heading.
+    pub fn would_keep_nothing(&self) -> bool {
+        self.has_heading && !self.is_met && !self.kept.is_empty()
     }
 
     /// Of a value that it names.
@@ -122,7 +151,7 @@ pub fn find_values<'f, 'a, T: Sync>(
     census: &mut Census,
     features: &'f [T],
     fields: &(impl Fn(&'f T) -> Option<Fields> + Sync),
-    today: Day,
+    kinds: &Kinds,
 ) {
     for (heading, values) in census.columns.iter_mut().filter(|own| own.1.has_more) {
         for (_, text) in given.clone() {
@@ -132,7 +161,7 @@ pub fn find_values<'f, 'a, T: Sync>(
             {
                 let found = features.par_iter().find_map_first(|own| {
                     let text = fields(own)?.text(&[heading])?;
-                    Some(kind(heading, &text, today)).filter(|own| fits(given, own)).map(str::to_owned)
+                    Some(kinds.of(heading, &text)).filter(|own| fits(given, own)).map(str::to_owned)
                 });
                 values.counts.extend(found.map(|own| (own, 1)));
             }
@@ -144,13 +173,17 @@ pub fn find_values<'f, 'a, T: Sync>(
 pub fn check_used(hints: &Hints, ledger: &Ledger) -> Result<(), ImportError> {
     for purpose in [Purpose::Cables, Purpose::Roads, Purpose::Sites] {
         let (flag, noun) = (flag(purpose), purpose.noun());
-        if let Some(lost) =
-            of_all_files(purpose, hints).iter().find(|own| *own != ALL && !ledger.is_heeded(flag, own))
-        {
-            return Err(ImportError(format!(
-                "--{flag} {} is for no {noun} here. Give a column that some {noun} has, as --{flag} HEADING=VALUE",
-                quote(lost)
-            )));
+        for own in of_all_files(purpose, hints).iter().filter(|own| *own != ALL) {
+            let fault = match ledger.heed_of(flag, own) {
+                None => format!(
+                    "is for no {noun} here. Give a column that some {noun} has, as --{flag} HEADING=VALUE"
+                ),
+                Some(Heed::Doubtful) => {
+                    format!("names a value that no {noun} has. Spell it as the file does, or leave it out")
+                }
+                Some(_) => continue,
+            };
+            return Err(ImportError(format!("--{flag} {} {fault}", quote(own))));
         }
     }
     Ok(())

@@ -1,9 +1,9 @@
 //! The values of each of a layer's columns, and whether they are kinds.
 
 use crate::read::dates::{Day, When};
-use crate::read::gis::{Fields, is_asked};
+use crate::read::gis::{Fields, is_asked, is_same_word};
 use crate::read::records;
-use crate::read::schema::OURS;
+use crate::read::schema::{OURS, is_value};
 use crate::read::word::is_blank;
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
@@ -52,8 +52,26 @@ pub struct Values {
     pub is_tag: bool,
 }
 
-/// A cell as it is counted and asked about. A blank is empty, and a date says only whether it has passed.
-pub fn kind<'a>(heading: &str, text: &'a str, today: Day) -> &'a str {
+/// What makes kinds of cells.
+pub struct Kinds<'a> {
+    pub today: Day,
+    /// The headings and values that the user has named. These stay as they are written.
+    pub named: Vec<(&'a str, &'a str)>,
+}
+
+impl Kinds<'_> {
+    /// A cell as it is counted and asked about.
+    pub fn of<'a>(&self, heading: &str, text: &'a str) -> &'a str {
+        let is_it = |&(name, value): &(&str, &str)| is_same_word(name, heading) && is_value(value, text);
+        match kind(heading, text, self.today) {
+            own if own != text && self.named.iter().any(is_it) => text,
+            own => own,
+        }
+    }
+}
+
+/// A blank is empty, and a date says only whether it has passed.
+fn kind<'a>(heading: &str, text: &'a str, today: Day) -> &'a str {
     match today
         .when(text, false)
         .or_else(|| today.when_counted(text, heading.contains("date")).filter(|_| !heading.ends_with("id")))
@@ -86,12 +104,12 @@ impl Census {
     pub fn of<'f, T: Sync>(
         features: &'f [T],
         fields: &(impl Fn(&'f T) -> Option<Fields> + Sync),
-        today: Day,
+        kinds: &Kinds,
         budget: &Budget,
     ) -> Result<Self, ImportError> {
         let count = |some: &'f [T]| {
             let mut own = Self::default();
-            some.iter().filter_map(fields).for_each(|fields| own.count(&fields, today));
+            some.iter().filter_map(fields).for_each(|fields| own.count(&fields, kinds));
             own
         };
         let mut all = Self::default();
@@ -104,7 +122,7 @@ impl Census {
         Ok(all)
     }
 
-    fn count(&mut self, fields: &Fields, today: Day) {
+    fn count(&mut self, fields: &Fields, kinds: &Kinds) {
         self.features += 1;
         for (name, text) in fields.texts() {
             let name = match name.trim() {
@@ -114,7 +132,7 @@ impl Census {
             let known = self.columns.get_index_of(&*name);
             // Of ids and names, it is enough to know that they are many.
             let is_full = known.is_some_and(|place| self.columns[place].has_more);
-            let value = if is_full { text.trim() } else { kind(&name, text.trim(), today) };
+            let value = if is_full { text.trim() } else { kinds.of(&name, text.trim()) };
             if !value.is_empty() {
                 let place =
                     known.unwrap_or_else(|| self.columns.insert_full(name.into(), Values::default()).0);

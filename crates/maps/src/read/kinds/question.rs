@@ -1,10 +1,9 @@
 //! What the user is asked about a layer, and all the questions of an import as one message.
 
 use super::answers::{self, BLANK};
-use super::census::{Census, kind};
+use super::census::{Census, Kinds};
 use super::reading::{Reading, Says};
 use crate::error::{first_few, quote};
-use crate::read::dates::Day;
 use crate::read::gis::{Fields, Purpose};
 use api::{AskedColumn, AskedRow, AskedValue, Question, Topic};
 use rayon::prelude::*;
@@ -20,7 +19,7 @@ pub fn of<'f, T: Sync>(
     fields: &(impl Fn(&'f T) -> Option<Fields> + Sync),
     metres: impl Fn(&'f T) -> Option<f64> + Sync,
     (purpose, file): (Purpose, &str),
-    today: Day,
+    kinds: &Kinds,
 ) -> Question {
     let (unlisted, open) = (open.len().saturating_sub(MOST_COLUMNS), &open[..open.len().min(MOST_COLUMNS)]);
     let values = |own: &Reading| &census.columns[&own.heading];
@@ -31,7 +30,7 @@ pub fn of<'f, T: Sync>(
         for (metres, fields) in some.iter().filter_map(|own| Some((metres(own)?, fields(own)?))) {
             for (own, sums) in open.iter().zip(&mut sums) {
                 let (text, counts) = (fields.text(&[&own.heading]).unwrap_or_default(), &values(own).counts);
-                let place = match kind(&own.heading, &text, today) {
+                let place = match kinds.of(&own.heading, &text) {
                     "" => Some(counts.len()),
                     value => counts.get_index_of(value),
                 };
@@ -53,7 +52,7 @@ pub fn of<'f, T: Sync>(
             value: if value.is_empty() { BLANK } else { value }.into(),
             count,
             km: (metres > 0.0).then_some(metres.round() / 1000.0),
-            is_left_out: own.says(value, purpose, today) == Says::NotThere,
+            is_left_out: own.says(value, purpose, kinds.today) == Says::NotThere,
         };
         let mut values = Vec::from_iter(counts.zip(sums).map(value).filter(|own| own.count > 0));
         values.sort_by(|one, other| {

@@ -45,6 +45,8 @@ pub struct Reading<'a> {
     pub role: Role,
     pub answer: Option<Answer<'a>>,
     pub blank: Says,
+    /// Whether the user's answer about this heading would keep nothing, so that it is asked about whatever it holds.
+    pub is_in_doubt: bool,
 }
 
 /// Access writes a yes as -1.
@@ -110,13 +112,34 @@ impl Reading<'_> {
     pub fn says(&self, value: &str, purpose: Purpose, today: Day) -> Says {
         let there = |is_there| if is_there { Says::There } else { Says::NotThere };
         let Some(answer) = &self.answer else { return self.by_itself(value, purpose, today) };
+        let is_status = matches!(self.role, Role::Status);
         match (answer.says(value), self.by_itself(value, purpose, today)) {
             (Some(is_there), _) => there(is_there),
-            // Cable with no status is ordinary.
-            (_, Says::Nothing) if matches!(self.role, Role::Status) || !answer.has_heading => Says::Nothing,
-            (_, Says::There) if matches!(self.role, Role::Status) => Says::There,
+            // A line with no status is ordinary.
+            (_, Says::Nothing) if (is_status && purpose != Purpose::Sites) || !answer.has_heading => {
+                Says::Nothing
+            }
+            // A bare code adds to our words.
+            (_, Says::There) if is_status && !answer.has_heading => Says::There,
             (_, Says::NotThere) => Says::NotThere,
             _ => there(answer.keeps_rest(value)),
+        }
+    }
+
+    /// Of a value that leaves a feature out: whether it says that there is none, and not just that the user wants none.
+    pub fn denies(&self, value: &str, purpose: Purpose, today: Day) -> bool {
+        matches!(self.role, Role::Published(_)) || self.by_itself(value, purpose, today) == Says::NotThere
+    }
+
+    /// Of such a value: whether it tells of an end.
+    pub fn ends(&self, value: &str) -> bool {
+        let has_ended = |own: &str| matches!(OURS.state(own), Some(State::Gone | State::Unusable));
+        match self.role {
+            Role::Ended => true,
+            Role::Unbuilt => {
+                has_ended(self.heading.trim_start_matches("is_").split(':').next().unwrap_or_default())
+            }
+            _ => Fields::items(value).into_iter().any(has_ended),
         }
     }
 

@@ -29,6 +29,8 @@ pub struct Setting<'a> {
     pub is_own_list: bool,
     /// Whether the user has already said which features count, in some other way.
     pub is_chosen: bool,
+    /// Whether none of its features is ever left out.
+    pub are_exchanges: bool,
 }
 
 impl<'a> Setting<'a> {
@@ -38,7 +40,16 @@ impl<'a> Setting<'a> {
         account: Account<'a>,
         is_read: &'a (dyn Fn(&str, &str) -> bool + Sync),
     ) -> Self {
-        Self { purpose, hints, account, is_read, is_of_notes: false, is_own_list: false, is_chosen: false }
+        Self {
+            purpose,
+            hints,
+            account,
+            is_read,
+            is_of_notes: false,
+            is_own_list: false,
+            is_chosen: false,
+            are_exchanges: false,
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Decides once how each of a layer's columns is read, and then which features are there.
 
 use super::answers::{self, ALL, Answer};
-use super::census::{Census, FOLDER, kind};
+use super::census::{Census, FOLDER, Kinds};
 use super::opened::Opened;
 use super::question;
 use super::reading::{Reading, Role, Says, flag};
@@ -33,7 +33,7 @@ pub struct Sieve<'a> {
     readings: Vec<Reading<'a>>,
     opened: Opened,
     purpose: Purpose,
-    today: Day,
+    kinds: Kinds<'a>,
     /// Whether the user has said anything of this layer.
     is_answered: bool,
 }
@@ -41,6 +41,12 @@ pub struct Sieve<'a> {
 fn schema_of(census: &Census, purpose: Purpose) -> Option<&'static Schema> {
     let headings = Vec::from_iter(census.columns.keys().map(String::as_str));
     Schema::of(purpose, &headings, |heading, is_it| census.columns[heading].all().any(is_it))
+}
+
+/// Whatever was given up was laid first, so the day of that does not speak against its end.
+fn is_vouched_for(said: &[(&Reading, String, Says)]) -> bool {
+    let has_ended = said.iter().any(|(own, text, says)| *says == Says::NotThere && own.ends(text));
+    said.iter().any(|(own, _, says)| *says == Says::There && !(has_ended && matches!(own.role, Role::Done)))
 }
 
 impl<'a> Sieve<'a> {
@@ -54,14 +60,15 @@ impl<'a> Sieve<'a> {
     ) -> Result<Self, ImportError> {
         let Setting { purpose, hints, account, .. } = setting;
         let today = hints.as_of.unwrap_or_else(Day::today);
-        let mut census = Census::of(features, &fields, today, budget)?;
+        let kinds = Kinds { today, named: answers::named(answers::given(purpose, hints, account)) };
+        let mut census = Census::of(features, &fields, &kinds, budget)?;
         let opened = Opened::of(&census, schema_of(&census, purpose), setting);
         let fields = |own| fields(own).map(|own| opened.flat(own));
         if !opened.headings().is_empty() {
-            let before = std::mem::replace(&mut census, Census::of(features, &fields, today, budget)?);
+            let before = std::mem::replace(&mut census, Census::of(features, &fields, &kinds, budget)?);
             opened.mark(&before, &mut census);
         }
-        answers::find_values(answers::given(purpose, hints, account), &mut census, features, &fields, today);
+        answers::find_values(answers::given(purpose, hints, account), &mut census, features, &fields, &kinds);
         let schema = schema_of(&census, purpose);
         let mut sieve = Self {
             schema: schema.filter(|own| !own.is_asked_about),
@@ -69,13 +76,13 @@ impl<'a> Sieve<'a> {
             readings: Vec::new(),
             opened: Opened::default(),
             purpose,
-            today,
+            kinds,
             is_answered: false,
         };
         sieve.bind(&census, setting);
         if setting.is_own_list && schema.is_none() {
             let is_ours = |own: &Reading| matches!(own.role, Role::Status) && !setting.is_chosen;
-            sieve.readings.retain(|own| own.answer.is_some() || is_ours(own));
+            sieve.readings.retain(|own| own.answer.is_some() || own.is_in_doubt || is_ours(own));
         }
         let takes_all = setting.is_chosen
             || answers::given(purpose, hints, account).any(|own| own.1 == ALL)
@@ -93,7 +100,9 @@ impl<'a> Sieve<'a> {
             }) && (purpose, &*own.heading) != (Purpose::Cables, STATUS)
                 && !matches!(own.role, Role::Published(_) | Role::Unread | Role::OwnClass);
             let is_settled = sieve.is_answered || takes_all || is_free;
-            unknown.any(|value| !is_settled || own.insists(value)) || clashes.contains(&&*own.heading)
+            unknown.any(|value| !is_settled || own.insists(value))
+                || clashes.contains(&&*own.heading)
+                || own.is_in_doubt
         };
         let open = Vec::from_iter(sieve.readings.iter().filter(is_open));
         if open.is_empty() {
@@ -106,7 +115,7 @@ impl<'a> Sieve<'a> {
                 &fields,
                 metres,
                 (purpose, account.file),
-                today,
+                &sieve.kinds,
             ));
         }
         // What nothing reads says nothing of a road or a site, and they are many.
@@ -124,11 +133,13 @@ impl<'a> Sieve<'a> {
             Purpose::Sites => None,
             _ => hints.columns.choice(STATUS, |own| census.columns.contains_key(own)).flatten(),
         };
+        let asks_again =
+            !setting.are_exchanges && !answers::given(purpose, hints, account).any(|own| own.1 == ALL);
         named.into_iter().for_each(|heading| account.has_named(heading));
         for (heading, values) in &census.columns {
             let role = match named {
                 Some(own) if own == heading => Some(Role::of_works(heading).unwrap_or(Role::Status)),
-                _ => roles::of(heading, census, self.schema, setting, self.today),
+                _ => roles::of(heading, census, self.schema, setting, self.kinds.today),
             };
             // The code 1 of a status is not the 1 under `abandoned`.
             let takes_bare = |value: &str| match role {
@@ -145,15 +156,20 @@ impl<'a> Sieve<'a> {
                 takes_bare,
                 (answers::flag(purpose), account),
             );
+            let is_in_doubt = answer.would_keep_nothing() && asks_again;
+            let answer = Some(answer).filter(|own| own.is_met);
             let is_overruled = named.is_some_and(|own| own != heading)
+                && !is_in_doubt
                 && answer.is_none()
                 && (purpose == Purpose::Cables || matches!(role, Some(Role::Status)));
-            if let Some(role) = role.or(answer.as_ref().map(|_| Role::Unread)).filter(|_| !is_overruled) {
+            if let Some(role) =
+                role.or((answer.is_some() || is_in_doubt).then_some(Role::Unread)).filter(|_| !is_overruled)
+            {
                 let blank = match role {
-                    Role::Done => Reading::blank_of_done(values, setting.is_of_notes, self.today),
+                    Role::Done => Reading::blank_of_done(values, setting.is_of_notes, self.kinds.today),
                     _ => Says::Nothing,
                 };
-                self.readings.push(Reading { heading: heading.clone(), role, answer, blank });
+                self.readings.push(Reading { heading: heading.clone(), role, answer, blank, is_in_doubt });
             }
         }
         self.is_answered = self.readings.iter().any(|own| own.answer.is_some());
@@ -164,7 +180,9 @@ impl<'a> Sieve<'a> {
             .iter()
             .any(|own| is_status(own) && own.answer.as_ref().is_some_and(|own| own.has_heading))
         {
-            self.readings.retain(|own| !is_status(own) || own.answer.is_some() || own.heading == STATUS);
+            self.readings.retain(|own| {
+                !is_status(own) || own.answer.is_some() || own.is_in_doubt || own.heading == STATUS
+            });
         }
         // A road may have these among tags that are unpacked later.
         let statuses =
@@ -176,6 +194,7 @@ impl<'a> Sieve<'a> {
                     role,
                     answer: None,
                     blank: Says::Nothing,
+                    is_in_doubt: false,
                 });
             }
         }
@@ -188,7 +207,7 @@ impl<'a> Sieve<'a> {
         for fields in cables.take_while(|_| self.readings.iter().filter(is_telling).nth(1).is_some()) {
             let said = self.said(|heading| fields.text(&[heading]));
             let is_sure = |says| [Says::There, Says::NotThere].contains(&says);
-            if said.iter().any(|own| own.2 == Says::There) && said.iter().any(|own| own.2 == Says::NotThere) {
+            if is_vouched_for(&said) && said.iter().any(|own| own.2 == Says::NotThere) {
                 found.extend(said.iter().filter(|own| is_sure(own.2)).map(|own| &*own.0.heading));
                 found.sort_unstable();
                 found.dedup();
@@ -200,7 +219,7 @@ impl<'a> Sieve<'a> {
     fn said(&self, value: impl Fn(&str) -> Option<String>) -> Vec<(&Reading<'a>, String, Says)> {
         let say = |own: &Reading| {
             let text = value(&own.heading).unwrap_or_default();
-            let says = own.says(kind(&own.heading, &text, self.today), self.purpose, self.today);
+            let says = own.says(self.kinds.of(&own.heading, &text), self.purpose, self.kinds.today);
             (says != Says::Nothing).then_some((text, says))
         };
         self.readings.iter().filter_map(|own| say(own).map(|(text, says)| (own, text, says))).collect()
@@ -215,13 +234,13 @@ impl<'a> Sieve<'a> {
             // Of a list of statuses, each that tells.
             let items = Fields::items(text).into_iter().filter(|item| OURS.is_unbuilt(item));
             let mut items = Vec::from_iter(
-                items.filter(|item| own.says(item, self.purpose, self.today) == Says::NotThere),
+                items.filter(|item| own.says(item, self.purpose, self.kinds.today) == Says::NotThere),
             );
             items.extend(items.is_empty().then_some(&**text));
             Vec::from_iter(items.into_iter().map(|item| (own.heading.clone(), item.to_owned())))
         };
         let against = Vec::from_iter(said.iter().filter(|own| own.2 == Says::NotThere).flat_map(reasons));
-        let is_vouched_for = said.iter().any(|own| own.2 == Says::There);
+        let is_vouched_for = is_vouched_for(&said);
         // Two statuses that disagree were asked about, and the user has said to take what is in doubt.
         if self.purpose == Purpose::Cables && is_vouched_for && !self.is_answered && !against.is_empty() {
             return Status::Assumed(against[0].clone());
@@ -238,6 +257,14 @@ impl<'a> Sieve<'a> {
         };
         let doubt = said.iter().find(is_doubt).filter(|_| !is_vouched_for).map(saying);
         doubt.or_else(lacking).map_or(Status::There, Status::Assumed)
+    }
+
+    /// Whether one of these reasons says that a feature is not there at all. The others are the user's choice.
+    pub fn denies(&self, reasons: &[Saying]) -> bool {
+        reasons.iter().any(|(heading, text)| {
+            let mut readings = self.readings.iter().filter(|own| own.heading == *heading);
+            readings.any(|own| own.denies(self.kinds.of(heading, text), self.purpose, self.kinds.today))
+        })
     }
 
     /// Whether it can leave anything out.

@@ -101,6 +101,7 @@ const fn of_places(id: Column) -> [Column; 14] {
 impl Form {
     pub const SITES: Self =
         Self { name: "sites", columns: &of_places(ID), keys: &[&[LATITUDE, LONGITUDE], &[X, Y], &[SHAPE]] };
+    pub const EXCHANGES: Self = Self { name: crate::read::choice::EXCHANGES, ..Self::SITES };
     pub const TOWNS: Self = Self { name: "towns", columns: &of_places(TOWN_ID), ..Self::SITES };
     pub const ROUTES: Self = Self {
         name: "routes",

@@ -16,6 +16,8 @@ pub const FEWEST_DIGITS: usize = 42;
 pub struct Expected<'a> {
     pub form: Form,
     pub renames: &'a Renames,
+    /// The flag that it is read for. A sheet of that name comes before one of the form's.
+    pub flag: &'static str,
 }
 
 /// A row that could be the headings.

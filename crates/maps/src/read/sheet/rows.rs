@@ -65,7 +65,7 @@ impl<'a> Sheet<'a> {
 
     /// A site's `# of floors` is only passed on, and keeps its name.
     fn drop_comment_mark(&mut self) {
-        let Expected { form, renames } = self.expected;
+        let Expected { form, renames, .. } = self.expected;
         let first = self.headings.first().filter(|own| !renames.names(own));
         let Some(bare) = first.map(|own| uncommented(own)) else { return };
         let is_read = renames.names(bare) || form.may_read(bare);

@@ -93,7 +93,7 @@ fn choose(workbook: &mut Workbook, asked: Option<&str>, table: &Sheet) -> Result
     if sheets.is_empty() {
         Err("its sheets are empty")?;
     }
-    let usual = table.expected.form.name;
+    let usual = choice::usual(&sheets, table.expected.flag, table.expected.form.name);
     let chosen = choice::choose("sheet", &sheets, asked, usual).map_err(|fault| {
         table.account.advise(fault, format!("call the sheet that counts `{usual}`, and no other like that"))
     })?;

@@ -14,7 +14,7 @@ use crate::read::word::bare;
 const SAME_NUMBER: f64 = 1e-5;
 
 /// The headings that may serve for a column, from the likeliest.
-pub fn headings(Expected { form, renames }: Expected, column: Column) -> Vec<String> {
+pub fn headings(Expected { form, renames, .. }: Expected, column: Column) -> Vec<String> {
     let named = |column| renames.of(form, column);
     match (named(column), column) {
         _ if renames.denies(form, column) => Vec::new(),
@@ -44,7 +44,7 @@ fn number(text: &str) -> Option<f64> {
 
 impl Table<'_> {
     pub(super) fn bind(&mut self, expected: Expected) -> Result<(), ImportError> {
-        let Expected { form, renames } = expected;
+        let Expected { form, renames, .. } = expected;
         for &column in form.columns {
             let places = self.candidates(expected, column);
             // Existing cable is often a plan, or is drawn, and then has no such columns.

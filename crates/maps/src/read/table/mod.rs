@@ -57,8 +57,10 @@ impl<'a> Table<'a> {
         reader: Reader<'a>,
     ) -> Result<Self, ImportError> {
         let (bytes, budget, account) = (dataset.file.bytes, reader.budget, reader.account(dataset.file));
-        let (reader, expected) =
-            (Reader { shares: true, ..reader }, Expected { form, renames: &hints.columns });
+        let (reader, expected) = (
+            Reader { shares: true, flag: Some(form.name), ..reader },
+            Expected { form, renames: &hints.columns, flag: form.name },
+        );
         let mut table = Self::empty(account, hints.decimal_mark.as_ref());
         let for_file =
             |has: &dyn Fn(&str) -> bool| hints.columns.for_file(|own| !reader.has_fellows || has(own));
@@ -72,13 +74,13 @@ impl<'a> Table<'a> {
                     |(name, text): (&str, Cow<str>)| is_it(heading, name) && !text.trim().is_empty();
                 all.par_iter().any(|own| own.attributes.fields().texts().any(is_filled))
             });
-            features::fill(all, is_osm, Expected { form, renames: &renames }, budget, &mut table)?;
+            features::fill(all, is_osm, Expected { renames: &renames, ..expected }, budget, &mut table)?;
             table.make_ids_whole();
             return Ok(Self { renames, ..table });
         }
         let sheet = Sheet::read(account, bytes, dataset.layer, expected, budget)?;
         let renames = for_file(&|heading| sheet.headings.iter().any(|own| is_it(heading, own)));
-        let expected = Expected { form, renames: &renames };
+        let expected = Expected { renames: &renames, ..expected };
         table.heading_row = Some(sheet.heading_row);
         table.usual_mark = sheet.has_commas.then_some(DecimalMark::Point);
         // Sites go by their coordinates, unless their shapes are named, or are known to be their outlines.
