@@ -36,6 +36,7 @@ pub use model::legend::is_of_roads;
 pub use model::limit::TooFar;
 pub use model::notes::{brief_notes, may_lack_notes, notes};
 pub use model::order::ensure_legend_fits;
+pub use model::ties::Forced;
 pub use parallel::drop_aside;
 pub use plan::Atlas;
 pub use read::dates::Day;

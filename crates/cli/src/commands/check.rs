@@ -76,7 +76,8 @@ pub fn run(args: Args) -> Result<Exit> {
     let (bytes, name) = (Input::text(&args.file)?, Input::name_of(&args.file));
     let read = || match maps::Form::of(&bytes) {
         maps::Form::Pieces => Loaded::read(&bytes),
-        maps::Form::Stp => Loaded::parse(&bytes, input::any_rounding()),
+        maps::Form::Stp => Loaded::parse_accepted(&bytes, input::any_rounding())
+            .and_then(|own| own.ensure_whole().map(|()| own)),
     };
     let hash = || match read()?.hash() {
         Some(hash) => Ok(hash),

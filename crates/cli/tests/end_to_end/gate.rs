@@ -109,3 +109,14 @@ fn an_output_that_cannot_be_made_is_refused_before_any_job_or_solve() {
     assert_eq!(fleet.desk.run("solve star.stp --csv star.xlsx --json").complains(2, "for .xlsx").stdout, "");
     assert!(!fleet.ask("status").exits(0).stdout.contains("\"job\""));
 }
+
+#[test]
+fn a_forced_variant_of_release_0_6_is_solved_once_its_route_is_forced_again() {
+    let fleet = Fleet::of("a");
+    let file = include_str!("../stored/forced-by-0.6.stp");
+    fleet.desk.write("old.stp", file);
+    fleet.desk.run("solve old.stp --json").complains(2, "that route again");
+    assert_eq!(fleet.http(0, "POST /v1/jobs", file.as_bytes()).0, 400);
+    fleet.desk.run("what-if old.stp --force west:middle -o new.stp").exits(0);
+    assert_eq!(fleet.desk.run("solve new.stp --json").exits(0).answer()["cost"], 620);
+}

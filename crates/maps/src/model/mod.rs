@@ -31,5 +31,5 @@ mod straights;
 pub mod survey;
 pub mod terms;
 mod text;
-mod ties;
+pub mod ties;
 pub mod tips;

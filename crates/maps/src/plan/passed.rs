@@ -3,7 +3,7 @@
 use super::division::Edges;
 use crate::ImportError;
 use crate::amounts::decimal;
-use crate::model::legend::{self, Entry};
+use crate::model::ties::Forced;
 use api::{Answer, Decimal, Status};
 use rayon::prelude::*;
 use std::borrow::Cow;
@@ -46,10 +46,8 @@ fn claim(answer: &Answer) -> Result<Option<proof::Answer<'_>>, ImportError> {
 
 /// A forced route is drawn even where the tree has only its ends. Release 0.6 did not [tie](crate::model::ties) those.
 fn ensure_forced_routes_fit(file: &[u8], claim: &proof::Answer) -> Result<(), ImportError> {
-    let forced =
-        |entry| if let Entry::Forced(edge, stub) = entry { (edge != stub).then_some(edge) } else { None };
-    let forced = Vec::from_iter(legend::read_those(file, "#map {\"forced\"").filter_map(forced));
-    if forced.is_empty() || memchr::memmem::find(file, b"\nSECTION Exchanges").is_none() {
+    let forced = Forced::of(file);
+    if forced.is_empty() {
         return Ok(());
     }
     let instance = Instance::read(file).map_err(refusal)?;
@@ -59,9 +57,7 @@ fn ensure_forced_routes_fit(file: &[u8], claim: &proof::Answer) -> Result<(), Im
             trees.join([from, to]);
         }
     }
-    let mut routes = forced.into_iter().filter_map(|edge| instance.graph().edges().get(edge.wrapping_sub(1)));
-    let has_capacities = instance.exchanges().is_some_and(|terms| !terms.capacities.is_empty());
-    match has_capacities && routes.any(|route| trees.join(route.ends)) {
+    match forced.ends(&instance).into_iter().any(|ends| trees.join(ends.map(|end| end as u32))) {
         true => {
             Err(ImportError("two exchanges feed the ends of a forced route; make the variant again".into()))
         }

@@ -6,7 +6,7 @@ use crate::town::{Solved, Town, layer, lines, point};
 use api::Answer;
 use gridwise_maps::curve::Target;
 use gridwise_maps::plan::{Assumptions, Comparison, Country, Detail, Figures, Outlook, Passed};
-use gridwise_maps::{Budget, Form, Rules};
+use gridwise_maps::{Budget, Forced, Form, Rules};
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -80,6 +80,9 @@ fn with_capacities_a_forced_route_is_in_one_exchanges_tree() {
             let Some(optimum) = optimum else { break };
             (plan, planned) = (plan.what_if(change), planned + 1);
             assert_eq!(plan.cost, f64::from(*optimum), "seed {seed}");
+            Forced::of(plan.file.as_bytes())
+                .ensure_tied(&Instance::read(plan.file.as_bytes()).unwrap())
+                .unwrap();
             let cables = plan.atlas.plan(&plan.answer).cables.rows;
             let drawn = Vec::from_iter(cables.iter().map(|cable| {
                 let number =
@@ -252,4 +255,13 @@ fn a_forced_route_that_closes_a_ring_makes_no_route_too_long() {
     let variant = plan.what_if(json!({"force": ["a:c"], "max_route": 3000}));
     assert_eq!(variant.cost, 13.0);
     assert!(variant.those("town", "c")[0]["route_metres"].as_f64() < Some(1600.0));
+}
+
+#[test]
+fn a_forced_route_may_lead_through_a_town_that_is_not_opened() {
+    let places = "id,lat,lon,source,capacity,opening_cost\nx,48,9,1,10,\na,48,9.1,,,\nc,48,9.2,1,10,500\nb,48.1,9.2,,,\n";
+    let plan = towns(places, "from,to,cost\nx,a,10\na,c,10\nc,b,10\nx,b,110\n");
+    for forced in [json!(["x:a"]), json!(["a:c"]), json!(["x:a", "a:c"]), json!(["c:b", "a:c"])] {
+        assert_eq!(plan.what_if(json!({"force": forced})).cost, 30.0, "{forced}");
+    }
 }

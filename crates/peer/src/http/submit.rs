@@ -189,10 +189,11 @@ impl Draft {
                     "the file takes {to_read} MiB of memory to read, and --memory leaves the largest peer {largest} MiB for jobs"
                 )));
             }
-            let (mut loaded, notes) = library.read(&file, bytes, &settings, maps::brief_notes)?;
+            let of_text = |text: &[u8]| (maps::brief_notes(text), maps::Forced::of(text));
+            let (mut loaded, (notes, forced)) = library.read(&file, bytes, &settings, of_text)?;
             // A restored job's tree and bound count in the decimals that it had.
             if settings.origin.is_none() {
-                loaded.ensure_whole().map_err(|failure| ErrorKind::BadInput.because(failure))?;
+                loaded.ensure_solvable(&forced).map_err(|failure| ErrorKind::BadInput.because(failure))?;
                 loaded = library.keep_prizes(&mut settings, loaded, &file)?;
             }
             // Only here: if workers refused too, a job that one peer accepted would fail on the others.

@@ -31,7 +31,13 @@ impl Loaded {
     /// A failure names the line and the fault.
     pub fn parse(file: &[u8], settings: Settings) -> Result<Self, Failure> {
         let loaded = Self::parse_accepted(file, settings)?;
-        loaded.ensure_whole().map(|()| loaded)
+        loaded.ensure_solvable(&maps::Forced::of(file)).map(|()| loaded)
+    }
+
+    /// For a new job. `forced` is of its file.
+    pub fn ensure_solvable(&self, forced: &maps::Forced) -> Result<(), Failure> {
+        self.ensure_whole()?;
+        self.file().map_or(Ok(()), |file| forced.ensure_tied(file)).map_err(|why| Failure(why.to_string()))
     }
 
     /// For a job's file. What an earlier release has accepted stays readable.
