@@ -26,6 +26,9 @@ const LOST_SUCCESSOR =
 const MOST_PRIORITY = 8;
 const MOST_COLLECTIONS = 10;
 
+/** The jobs that this page has deleted. */
+export const deleted = new Set();
+
 let shown = null;
 const priority = find("#set-priority");
 /** The job and the priority that the control was last set from. An answer that repeats them leaves a choice alone. */
@@ -129,5 +132,6 @@ onClick(find("#cancel"), async ({ job, name }) => {
 onClick(find("#delete"), async ({ job, name }) => {
   if (confirm(`Delete ${name} from every peer, with its file and its progress? This cannot be undone.`)) {
     await api.request(`jobs/${job}`, { method: "DELETE" });
+    deleted.add(job);
   }
 });

@@ -96,6 +96,7 @@ fields.aim.onchange = () => {
 };
 fields.stop.onclick = () => {
   setTracing(null);
+  write(find("#curve-progress"), "Stopped.");
   cancelTrials(subject).catch(complain);
 };
 fields.close.onclick = () => dialog.close();

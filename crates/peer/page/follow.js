@@ -2,6 +2,8 @@
 
 /** Counts changes of job, each of which clears the chart and the map. */
 let visits = 0;
+/** After the first refusal for lack of memory. Each try keeps a core of the peer busy until it has run out. */
+const FIRST_REST_MS = 60_000;
 
 export function leaveJob() {
   visits += 1;
@@ -14,13 +16,14 @@ export function leaveJob() {
  */
 export function follower(load, show, fail, clear = () => {}) {
   let [current, loaded, isLoading] = [null, null, false];
+  let [restsUntil, rest] = [0, FIRST_REST_MS];
   return async (job, about, version) => {
     const subject = `${visits} ${about}`;
     if (subject !== current) {
-      [current, loaded] = [subject, null];
+      [current, loaded, restsUntil, rest] = [subject, null, 0, FIRST_REST_MS];
       clear();
     }
-    if (isLoading || loaded === `${version}`) return;
+    if (isLoading || loaded === `${version}` || Date.now() < restsUntil) return;
     const isWanted = () => current === subject && subject === `${visits} ${about}`;
     isLoading = true;
     try {
@@ -32,6 +35,7 @@ export function follower(load, show, fail, clear = () => {}) {
       if (!isWanted()) return;
       fail(error);
       if (error.kind === "refused") loaded = `${version}`;
+      else if (/takes (over \d+ MiB of|more) memory/.test(error.message)) [restsUntil, rest] = [Date.now() + rest, 4 * rest];
     } finally {
       isLoading = false;
     }

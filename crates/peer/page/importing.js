@@ -80,6 +80,9 @@ find("#upload form").onreset = () => {
   for (const row of existingRows().slice(1)) row.remove();
 };
 
+// A browser says nothing of a field that it cannot show.
+find("#upload form").addEventListener("invalid", ({ target }) => target.closest("details")?.setAttribute("open", ""), true);
+
 const heading = (column) => element("label", {}, column, element("input", { name: `column_${column}`, type: "text" }));
 find("#headings").append(...COLUMNS.map(heading));
 

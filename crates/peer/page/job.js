@@ -198,7 +198,9 @@ function forgetPlan() {
   [plan, planFault, planTarget, changes] = [null, null, target, null];
 }
 
-onReadingChange(() => {
+onReadingChange((hasDetail) => {
+  // A comparison would hide what was asked for.
+  if (hasDetail) [compareWith.value, followsParent] = ["", false];
   if (planTarget !== target) forgetPlan();
   explainNoPlan("Drawing the map…");
   showTable();
@@ -208,7 +210,7 @@ onReadingChange(() => {
 /** With no job, `absence` says why. */
 export function showJob(job, jobs, absence) {
   if (job?.job !== shown?.job || !job) {
-    resetReading();
+    resetReading(job?.job);
     forgetPlan();
     showTimeline([]);
     [compareWith.value, followsParent, parent] = ["", true, null];

@@ -1,5 +1,6 @@
 // Signs in, then asks the peer for its overview once a second and hands that to each part of the page.
 
+import { deleted } from "./actions.js";
 import * as api from "./api.js";
 import { find, write } from "./dom.js";
 import { showJob } from "./job.js";
@@ -13,6 +14,7 @@ const BETWEEN_POLLS_MS = 1000;
 const SILENT_AFTER_SECONDS = 5;
 const NO_JOB = "A job's best tree appears here.";
 const UNKNOWN_JOB = "This peer has yet to hear of that job, or it has been deleted.";
+const DELETED_JOB = "That job is gone: it has been deleted.";
 const UNREAD_JOB = "This peer cannot read the jobs now. Any other peer serves the same page.";
 
 let overview = null;
@@ -28,7 +30,7 @@ function render() {
   if (chosen && !fragment("job")) history.replaceState(null, "", `#job=${chosen.job}`);
   write(find("#whose-view"), `Seen from ${overview.fleet.peer} in site ${overview.fleet.site}`);
   showJobs(jobs, chosen, overview.obstacle);
-  showJob(chosen, jobs, overview.obstacle ? UNREAD_JOB : fragment("job") ? UNKNOWN_JOB : NO_JOB);
+  showJob(chosen, jobs, overview.obstacle ? UNREAD_JOB : deleted.has(fragment("job")) ? DELETED_JOB : fragment("job") ? UNKNOWN_JOB : NO_JOB);
   showSites(overview.fleet, !overview.isSilent);
 }
 

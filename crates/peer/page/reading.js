@@ -12,6 +12,8 @@ export let target = null;
 let detail = {};
 /** The last that the peer took. */
 let accepted = {};
+/** Where that is kept for the chosen job. */
+let memory = null;
 let changed = () => {};
 
 export function onReadingChange(listener) {
@@ -38,9 +40,16 @@ export function showTarget(chosen) {
   changed();
 }
 
-export function resetReading() {
-  detail = {};
+/** What was applied to a job before, in this tab, is applied again. A file has to be chosen anew. */
+export function resetReading(job) {
+  memory = job && `detail ${job}`;
+  detail = JSON.parse(sessionStorage.getItem(memory)) ?? {};
   form.reset();
+  for (const [name, value] of Object.entries(detail)) {
+    const field = form.elements[name];
+    if (field.type === "checkbox") field.checked = true;
+    else field.value = value;
+  }
   write(find("#detail-error"), "");
   setTarget(null);
   acceptDetail();
@@ -52,6 +61,7 @@ export function acceptDetail() {
   if (detail.phases && detail.phases !== accepted.phases) colouring.value = "phase";
   if (!detail.phases && colouring.value === "phase") colouring.value = "status";
   accepted = detail;
+  if (memory) sessionStorage.setItem(memory, JSON.stringify({ ...accepted, equipment: undefined }));
 }
 
 /** Says whether the error was the form's, in which case the plan stays as it was. */
@@ -64,7 +74,8 @@ export function rejectDetail({ kind, message }) {
 
 /** It travels in the query, as text. A spreadsheet may have saved it in UTF-16, or in the code page of Windows. */
 async function readSheet(file) {
-  const bytes = new Uint8Array(await file.arrayBuffer());
+  const unreadable = () => Promise.reject(new Error(`${file.name} has changed, or cannot be read. Choose it again.`));
+  const bytes = new Uint8Array(await file.arrayBuffer().catch(unreadable));
   if (bytes.length > MOST_SHEET_BYTES || (bytes[0] === 0x50 && bytes[1] === 0x4b)) {
     throw new Error(`Save ${file.name} as a .csv of up to ${MOST_SHEET_BYTES} bytes.`);
   }
@@ -81,12 +92,13 @@ form.onsubmit = async (event) => {
   const [sheet] = form.elements.equipment.files;
   try {
     fields.set("equipment", sheet ? await readSheet(sheet) : "");
+    if (sheet && !fields.get("equipment").trim()) throw new Error(`${sheet.name} is empty.`);
   } catch ({ message }) {
     return write(find("#detail-error"), message);
   }
   detail = Object.fromEntries([...fields].filter(([, value]) => value.trim()));
   write(find("#detail-error"), "");
   if (detail.optical_reach) find("#outliers").open = true;
-  changed();
+  changed(Object.keys(detail).length > 0);
 };
 find("#target button").onclick = () => showTarget(null);

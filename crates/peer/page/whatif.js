@@ -12,6 +12,10 @@ const dialog = find("#again");
 const form = dialog.querySelector("form");
 const fields = form.elements;
 
+/** A card on the map has no such field. */
+const TOO_FAR = /choose what is to be done under (“Sites that are too far”)/;
+const BEFORE_A_BAN = "first run the job again with a choice under $1";
+
 /** By its id, the job that each variant was made of on this page. */
 export const parents = new Map();
 
@@ -85,7 +89,7 @@ async function attempt(button, complaint, change, signal) {
     await solve(change(), signal);
     return true;
   } catch (error) {
-    if (!signal?.aborted) write(complaint, error.message);
+    if (!signal?.aborted) write(complaint, button.form ? error.message : error.message.replace(TOO_FAR, BEFORE_A_BAN));
     return false;
   } finally {
     button.disabled = false;

@@ -19,7 +19,7 @@ function choose(site) {
 }
 
 function match(site) {
-  const id = site.facts.site ?? site.facts.town;
+  const id = site.facts.site ?? site.facts.town ?? site.facts.cabinet;
   const name = site.facts.name || id;
   return element("button", { type: "button", onclick: () => choose(site) }, name, element("small", {}, id === name ? "" : id));
 }
