@@ -1,5 +1,7 @@
 """Python's files are under the command's guard."""
 
+from pathlib import Path
+
 import networkx as nx
 import pytest
 from conftest import gridwise as command
@@ -32,3 +34,11 @@ def test_a_certificates_folder_loses_no_file_of_the_users(tmp_path, name):
     with pytest.raises(ValueError, match="would be lost"):
         gridwise.solve(nx.path_graph(5), [0, 2], weight=None, certificate=tmp_path)
     assert (tmp_path / name).read_text() == "mine"
+
+
+def test_a_study_needs_no_seal_for_its_own_scratch_files():
+    study = gridwise.Study(nx.cycle_graph(5), [0, 2], weight=None)
+    # As where no seal can be kept.
+    for path in Path(study._scratch.name).glob("*.csv"):
+        path.write_text("unsealed")
+    assert study.what_if(ban=[(0, 1)]).cost == 3

@@ -7,6 +7,7 @@ Class 2. Fixed. Found by the outside test of callers.
 **Cause.** Python wrote with no guard.
 
 **Fix.** It asks the command's guard, before the solve and again as it writes. A file that already has the bytes is left alone.
+The outside test of this fix found that a study with no place for seals then refused its own scratch files. It deletes them first.
 
 **Test.** `tests/test_outputs.py`.
 

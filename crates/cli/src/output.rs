@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Deref;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -205,7 +206,7 @@ impl Way {
             old => Some(old?),
         };
         let Some(place) = place_of(path).filter(|_| !is_stream(path)) else {
-            return File::create(path).map(Self::Stream);
+            return open_stream(path).map(Self::Stream);
         };
         let Some(old) = old else { return Draft::new(&place, 0o666).map(Self::Replace) };
         // A rename would not ask whether the file is protected.
@@ -226,6 +227,13 @@ impl Way {
             Err(error) => Err(error),
         }
     }
+}
+
+/// Linux opens the file behind a descriptor anew, and what it holds is the user's.
+fn open_stream(path: &Path) -> io::Result<File> {
+    let own = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let id = own.metadata().map(|own| (own.dev(), own.ino())).ok();
+    if id.is_some() && id == file_id(path) { Ok(own) } else { File::options().append(true).open(path) }
 }
 
 /// A pipe, a device, or what the shell has opened.
@@ -261,7 +269,6 @@ fn sync_if_regular(file: &File) -> io::Result<()> {
 
 /// For an answer that the shell sends to a file, since its saved run or its job may be deleted next.
 pub fn sync_standard_output() -> io::Result<()> {
-    use std::os::fd::AsFd;
     io::stdout().flush()?;
     sync_if_regular(&io::stdout().as_fd().try_clone_to_owned()?.into())?;
     let path = fs::read_link("/proc/self/fd/1").ok().filter(|path| path.is_file());

@@ -158,7 +158,7 @@ class Study:
 
     def layers(self, plan: Plan, **flags: Any) -> dict[str, list[dict[str, Any]]]:
         """The rows of its `cables`, `sites`, `bill` and any `equipment`, such as `pandas.DataFrame` takes. The instance must have places."""
-        path = Path(self._scratch.name, "plan.geojson")
+        path = self._fresh("plan.geojson")
         self.write(plan, geojson=path, **flags)
         drawn = json.loads(path.read_bytes(), parse_float=Decimal)
         rows = [feature["properties"] for feature in drawn["features"]]
@@ -244,7 +244,7 @@ class Study:
                 pass
         first = self.plans[0].name if self.plans else name
         # With --csv, two plans make a table too.
-        *_, row = self._ask("compare", self._path(first, "json"), self._path(name, "json"), "--csv", Path(self._scratch.name, "table.csv"))
+        *_, row = self._ask("compare", self._path(first, "json"), self._path(name, "json"), "--csv", self._fresh("table.csv"))
         figures = ["cost", "lower_bound", "spent", "per_site_served", "revenue_won", "revenue_forgone", "cost_change", "per_premise_served"]
         figures += ["margin", "spent_change", "margin_change"]
         if self._unit.power and row.get("sites_served"):
@@ -286,6 +286,12 @@ class Study:
         """Of the study's own copy, since another study may write to its `folder`."""
         title = name_in_units(name, self._unit.power) if self._unit.power else name
         return Path(self._scratch.name, f"{title}.{kind}")
+
+    def _fresh(self, name: str) -> Path:
+        """For an output, which needs no seal if nothing is there."""
+        path = Path(self._scratch.name, name)
+        path.unlink(missing_ok=True)
+        return path
 
     def _new_name(self, wanted: str) -> str:
         name = re.sub(r"[^\w %+=,-]", "_", wanted).encode()[:60].decode(errors="ignore")

@@ -354,6 +354,17 @@ fn a_start_that_names_its_layer_is_an_input_too() {
 }
 
 #[test]
+fn an_output_to_a_descriptor_keeps_what_its_file_holds() {
+    let desk = furnished();
+    desk.write("all.csv", "mine\n");
+    let all = || fs::File::options().append(true).open(desk.path("all.csv")).unwrap();
+    assert!(desk.command("solve q.stp --csv /dev/stdout").stdout(all()).status().unwrap().success());
+    assert!(desk.command("solve q.stp --csv /dev/stderr").stderr(all()).output().unwrap().status.success());
+    let text = desk.read("all.csv");
+    assert!(text.starts_with("mine\n") && text.matches("from_name").count() == 2, "{text}");
+}
+
+#[test]
 fn no_file_of_an_earlier_run_stays_beside_a_success() {
     let desk = Desk::new();
     desk.write("roads.csv", "wkt\n\"LINESTRING(9 50,9.004 50)\"\n");
