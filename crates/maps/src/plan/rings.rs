@@ -1,6 +1,7 @@
 //! The rings of a plan with protected sites: which cables lie on one, and how long each site's second route is.
 
 use super::feed::Feed;
+use crate::join::TOUCH_METRES;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -86,10 +87,16 @@ impl Rings {
                 }
             }
         }
-        let mut has_ring = self.is_on_one.clone();
+        let mut has_ring = Vec::from_iter((0..nodes.len()).map(|own| self.is_on_real_ring(own)));
         (0..nodes.len()).for_each(|own| has_ring[own] |= nodes[own].0.is_some_and(|above| has_ring[above]));
         let metres = |own: usize| Some(nodes[own].1 + extras[own].filter(|_| has_ring[own])? as f64 / 1e6);
         (0..nodes.len()).map(metres).collect()
+    }
+
+    /// The twin edges by which an exchange stands on its road are none.
+    fn is_on_real_ring(&self, node: usize) -> bool {
+        let (parent, metres) = self.nodes[node];
+        self.is_on_one[node] && parent.is_some_and(|above| metres - self.nodes[above].1 > TOUCH_METRES)
     }
 
     /// What the tree's open nodes fall into round this one, but for a largest part. All are walked in step, so that one is
@@ -157,7 +164,7 @@ fn each_second_route_is_what_a_flow_of_two_costs_beyond_the_first() {
                 }
                 least[above] = least[above].min(least[end] + if is_taken { -metres } else { metres });
             }
-            let has_ring = route.iter().any(|&own| rings.is_on_one[own]);
+            let has_ring = route.iter().any(|&own| rings.is_on_real_ring(own));
             assert_eq!(found[site], has_ring.then_some(least[site]), "seed {seed}, site {site}");
         }
     }

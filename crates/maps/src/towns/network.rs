@@ -89,6 +89,7 @@ impl Network {
     }
 
     pub fn draft(self, notes: Vec<String>) -> Draft {
+        let count = self.towns.len();
         let mut draft =
             Draft { positions: self.positions().map(Some).collect(), scale: self.scale, ..Draft::default() };
         draft.legend.extend([Entry::Geographic].into_iter().chain(notes.into_iter().map(Entry::Note)));
@@ -96,14 +97,16 @@ impl Network {
             draft.legend.push(Entry::Town(vertex as u32 + 1, id, name));
             draft.demands.extend(demand.map(|demand| (vertex, demand)));
         }
-        // Existing cable that is not drawn may follow any route between its towns, and one that is drawn straight does not.
+        // A straight line is marked as drawn where that decides whose trench it shares: as a part of a longer course, or
+        // beside a bent one between the same towns, if either is built.
         let towns = |[from, to]: [usize; 2]| [from.min(to), from.max(to)];
         let built =
             HashSet::from_iter(self.routes.iter().filter(|own| own.is_existing).map(|own| towns(own.ends)));
         let bent = self.routes.iter().filter(|own| !own.bends.is_empty()).map(|own| towns(own.ends));
         let in_doubt = HashSet::from_iter(bent.filter(|own| built.contains(own)));
         let edge = |(Route { ends, cost, bends, is_existing, is_drawn }, number)| {
-            let has_course = !bends.is_empty() || is_drawn && in_doubt.contains(&towns(ends));
+            let has_course =
+                !bends.is_empty() || is_drawn && (towns(ends)[1] >= count || in_doubt.contains(&towns(ends)));
             draft.legend.extend(has_course.then_some(Entry::Bends(number, bends)));
             let existing =
                 || Entry::Stretch(Stretch((number, 1), Role::Existing, "route".into(), Default::default()));

@@ -81,7 +81,15 @@ impl Routes<'_> {
         let (metres, among) = (earth::length(line), Vec::from_iter(among));
         let mut courses = self.courses(among.iter().copied(), line)?;
         let forks = self.forks(&courses, &among, line)?;
-        courses.retain(|course| course.is_exact || !forks.contains(&self.line_of(course.edge)));
+        let is_fork = |course: &Course| !course.is_exact && forks.contains(&self.line_of(course.edge));
+        // The line may itself take a fork, from a road that goes straight on.
+        let is_spare = |own: &Course| {
+            length(&bare(&own.spans, courses.iter().filter(|it| !is_fork(it)))) <= SLACK_METRES
+        };
+        let spare = BTreeSet::from_iter(
+            courses.iter().filter(|own| is_fork(own) && is_spare(own)).map(|own| own.edge),
+        );
+        courses.retain(|course| !spare.contains(&course.edge));
         // What merely lies beside a banned cable is not that cable.
         let (own, banned) =
             (BTreeSet::from_iter(legs(line)), self.banned().flat_map(|polyline| legs(polyline)));

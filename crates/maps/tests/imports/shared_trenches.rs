@@ -2,7 +2,7 @@
 
 use crate::town::{Metres, Solved, Town, dataset, degrees, layer, line, lines, point};
 use geo::{Bearing, Distance, Euclidean, Geodesic};
-use gridwise_maps::{Budget, Import};
+use gridwise_maps::{Budget, Import, Rules};
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -167,6 +167,150 @@ fn between_towns_cable_that_follows_a_route_is_no_second_route() {
         plan.assert_costs(cost);
         let ends = plan.those("kind", "cable").into_iter().flat_map(|own| [&own["from"], &own["to"]]);
         assert_eq!(BTreeSet::from_iter(ends.map(|end| end.as_str().unwrap())), ["a", "b", "c"].into());
+    }
+}
+
+/// Two loops that run 2 m apart for 20 m. Each has an exchange and a protected site.
+fn loops(is_joined: bool) -> Solved {
+    let course = [
+        [500.0, 0.0],
+        [500.0, 300.0],
+        [100.0, 300.0],
+        [1.0, 170.0],
+        [1.0, 150.0],
+        [100.0, 0.0],
+        [500.0, 0.0],
+    ];
+    let mut roads =
+        Vec::from_iter([-1.0, 1.0].map(|side| line(&course.map(|[x, y]| [side * x, y]), json!({}))));
+    roads.extend(is_joined.then(|| line(&[[-500.0, 300.0], [0.0, 3e3], [500.0, 300.0]], json!({}))));
+    let sites = [-1.0, 1.0].into_iter().flat_map(|side| {
+        [
+            point([side * 500.0, 0.0], json!({"source": 1})),
+            point([side * 300.0, 310.0], json!({"protect": 1})),
+        ]
+    });
+    Town { roads: layer(roads), sites: layer(sites), ..Town::default() }.plan()
+}
+
+#[test]
+fn rings_that_no_site_has_both_of_may_share_a_trench() {
+    loops(false).assert_costs(2946.26);
+}
+
+#[test]
+fn so_they_may_where_a_far_road_joins_them() {
+    let plan = loops(true);
+    known::fails("a-line-gives-way-to-a-ring-that-it-could-pass", "is not 2946.26", || {
+        plan.assert_costs(2946.26)
+    });
+}
+
+#[test]
+fn two_forced_lines_in_one_trench_are_refused() {
+    let sides = [-1.0, 1.0]
+        .map(|side| [[100.0, 100.0], [300.0, 1.0], [400.0, 1.0], [600.0, 100.0]].map(|[x, y]| [x, side * y]));
+    let ends: [&[Metres]; 2] =
+        [&[[100.0, 100.0], [0.0, 0.0], [100.0, -100.0]], &[[600.0, 100.0], [700.0, 0.0], [600.0, -100.0]]];
+    let round = [-1.0, 1.0].map(|side| [[100.0, side * 100.0], [350.0, side * 900.0], [600.0, side * 100.0]]);
+    let plan =
+        town(&[&sides[0], &sides[1], ends[0], ends[1], &round[0], &round[1]], [0.0, 0.0], [710.0, 0.0])
+            .plan();
+    let places = [-1.0, 1.0]
+        .map(|side| degrees([350.0, side]))
+        .map(|[longitude, latitude]| format!("{latitude},{longitude}"));
+    assert!(plan.variant(json!({"force": places})).err().unwrap().contains("share a trench"));
+}
+
+#[test]
+fn a_route_that_is_not_drawn_shares_no_trench_with_what_crosses_it() {
+    let town = |(id, at): (&str, Metres)| {
+        point(at, json!({"id": id, "source": id == "x" || id == "c", "protect": id == "a"}))
+    };
+    let towns = layer(
+        [("x", [0.0, 0.0]), ("a", [2e4, 0.0]), ("b", [1e4, 15e3]), ("c", [9e3, -3e3]), ("d", [11e3, 3e3])]
+            .map(town),
+    );
+    let cable = lines(&[&[[9e3, -3e3], [9e3, -176.0], [11e3, 176.0], [11e3, 3e3]]]);
+    let routes = Some(dataset(b"from,to,cost\nx,a,100\na,b,100\nb,x,100\nd,b,900\n"));
+    let import =
+        Import { towns: Some(dataset(&towns)), routes, existing: vec![dataset(&cable)], ..Import::default() };
+    Solved::new(import.run(&Budget::unlimited()).unwrap().file).assert_costs(300.0);
+}
+
+#[test]
+fn a_straight_route_through_a_third_town_is_no_second_route() {
+    let towns = Some(dataset(b"id,lat,lon,source,protect\na,50,9,1,\nb,50,9.1,,\nc,50,9.2,,1\nd,51,9.1,,\n"));
+    let routes = Some(dataset(b"from,to,cost\na,b,10\nb,c,10\na,c,21\na,d,100\nd,c,100\n"));
+    Solved::new(Import { towns, routes, ..Import::default() }.run(&Budget::unlimited()).unwrap().file)
+        .assert_costs(220.0);
+}
+
+#[test]
+fn a_banned_line_may_take_a_branch_that_parts_slowly() {
+    let branch = [[500.0, 0.0], [900.0, 3.5], [900.0, 200.0]];
+    let roads = lines(&[STREET, &branch, &[[0.0, 0.0], [0.0, 300.0], [900.0, 300.0], [900.0, 200.0]]]);
+    let sites = layer([point([0.0, 0.0], json!({"source": 1})), point([900.0, 150.0], json!({}))]);
+    let line = [[492.0, 0.0], branch[0], branch[1]]
+        .map(degrees)
+        .map(|[longitude, latitude]| format!("{latitude},{longitude}"));
+    Town { roads, sites, ..Town::default() }
+        .plan()
+        .what_if(json!({"ban": [line.join(";")]}))
+        .assert_costs(1350.0);
+}
+
+#[test]
+fn routes_share_a_trench_however_they_are_cut_into_lines() {
+    let town =
+        |(id, at): (&str, Metres)| point(at, json!({"id": id, "source": id == "x", "protect": id != "x"}));
+    let towns = layer([("x", [0.0, 0.0]), ("a", [5e3, 3e3]), ("b", [5e3, -3e3])].map(town));
+    let courses = [
+        [[0.0, 0.0], [100.0, 300.0], [1e3, 1.0], [2e3, 1.0], [5e3, 3e3]],
+        [[0.0, 0.0], [100.0, -300.0], [1600.0, -1.0], [2600.0, -1.0], [5e3, -3e3]],
+    ];
+    let legs = courses.iter().flat_map(|own| own.windows(2)).map(|leg| line(leg, json!({"cost": 1})));
+    let others = [
+        line(&[[5e3, 3e3], [5e3, -3e3]], json!({"cost": 10})),
+        line(&[[0.0, 0.0], [0.0, 4e3], [5e3, 3e3]], json!({"cost": 100})),
+    ];
+    let routes = layer(legs.chain(others));
+    let import = Import { towns: Some(dataset(&towns)), routes: Some(dataset(&routes)), ..Import::default() };
+    Solved::new(import.run(&Budget::unlimited()).unwrap().file).assert_costs(114.0);
+}
+
+#[test]
+fn a_site_before_the_shared_stretch_is_not_exposed_and_one_with_no_ring_has_no_second_route() {
+    let sides = [-1.0, 1.0].map(|side| {
+        [[0.0, 0.0], [0.0, 300.0], [400.0, 300.0], [500.0, 1.0], [520.0, 1.0], [600.0, 300.0]]
+            .map(|[x, y]| [x, side * y])
+    });
+    let rounds = [-1.0, 1.0].map(|side| {
+        [[900.0, 0.0], [600.0, 300.0], [600.0, 600.0], [-200.0, 600.0], [-200.0, 0.0]]
+            .map(|[x, y]| [x, side * y])
+    });
+    let roads: [&[Metres]; 5] = [&sides[0], &sides[1], &rounds[0], &rounds[1], &[[-200.0, 0.0], [0.0, 0.0]]];
+    let rules = Rules { drops: 1, ..Rules::default() };
+    assert!(!is_exposed(&Town { rules, ..town(&roads, [0.0, 0.0], [200.0, 310.0]) }.plan()));
+    assert_eq!(
+        town(&[STREET], [0.0, 0.0], [400.0, 10.0]).plan().those("site", "h").last().unwrap()["second_route_metres"],
+        Value::Null
+    );
+}
+
+#[test]
+fn to_force_a_road_of_the_ring_leaves_the_duct_that_ends_beside_it() {
+    let ducts = lines(&[&[[0.0, 0.0], [0.0, -200.0], [900.0, -200.0], [980.0, 6.0], [992.0, 6.0]]]);
+    let plan = Town {
+        existing: Some(ducts),
+        ..town(&[&[[900.0, 0.0], [1e3, 0.0]], BYPASS], [0.0, 0.0], [1010.0, 0.0])
+    }
+    .plan();
+    for (_, course) in cables(&plan).into_iter().filter(|own| own.0["class"] != "drop") {
+        let places = Vec::from_iter(
+            course.coords().map(|at| degrees([at.x, at.y])).map(|[x, y]| format!("{y:.7},{x:.7}")),
+        );
+        plan.what_if(json!({"force": [places.join(";")]})).assert_costs(plan.cost);
     }
 }
 

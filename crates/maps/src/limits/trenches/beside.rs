@@ -11,6 +11,8 @@ use rayon::prelude::*;
 const MOST_TANGENT: f64 = 0.268;
 /// Two lines whose courses are known share a trench within a lane's width. A surveyed duct may be [`NEAR_METRES`] off.
 const LANE_METRES: f64 = 3.5;
+/// A drawn line that keeps beside a straight route between towns for so long does not merely cross it.
+const SKETCH_METRES: f64 = 1000.0;
 /// Any nearer, and a line lies on another.
 const ON_METRES: f64 = 0.5;
 
@@ -32,19 +34,19 @@ impl std::ops::AddAssign for Overlap {
 pub fn overlaps(
     lines: &[Line],
     ends: impl Fn(&Line) -> [usize; 2],
-    is_of_roads: bool,
 ) -> Result<Vec<Vec<(usize, Overlap)>>, ImportError> {
-    let legs = lines
-        .iter()
-        .enumerate()
-        .flat_map(|(own, line)| line.course.array_windows().map(move |&leg| (leg, (own, leg))));
+    // A straight line between towns says nothing of the streets that it takes.
+    let is_sketch = |line: usize| !lines[line].is_drawn && !lines[line].course.is_empty();
+    let drawn = (0..lines.len()).filter(|&own| !is_sketch(own));
+    let legs = drawn.flat_map(|own| lines[own].course.array_windows().map(move |&leg| (leg, (own, leg))));
     let index = Index::new(legs).for_wide_searches();
+    let sketches = Sketches::new(lines, is_sketch);
     let beside = |own: usize, width: &dyn Fn(usize) -> Option<f64>| {
         let mut all = Vec::<(usize, Overlap)>::new();
         for &leg in lines[own].course.array_windows() {
-            let scale = earth::metres_per_degree(earth::between(leg, 0.5));
+            let frame = Frame::of(leg);
             for (other, its) in index.along(leg, NEAR_METRES)? {
-                all.extend(width(other).and_then(|width| Some((other, overlap(leg, its, scale, width)?))));
+                all.extend(width(other).and_then(|width| Some((other, frame.overlap(its, width)?))));
             }
         }
         all.sort_by_key(|pair| pair.0);
@@ -60,34 +62,82 @@ pub fn overlaps(
     let is_vague: Vec<bool> =
         (0..lines.len()).into_par_iter().map(is_vague).collect::<Result<_, ImportError>>()?;
     let width = |own: usize, other: usize| match [own, other].map(|line| lines[line].kind) {
-        _ if other >= own => None,
+        // One search finds each pair. In different blocks, a ring gets round each of the two by itself.
+        _ if other >= own && !is_sketch(own) || lines[own].block != lines[other].block => None,
         [Kind::Road(one), Kind::Road(two)] if one != two => None,
         // Links are short, and those that tie a duct to its road all run one way.
         [Kind::Link, _] | [_, Kind::Link] => Some(ON_METRES),
         _ if is_vague[own] || is_vague[other] => Some(NEAR_METRES),
         _ => Some(LANE_METRES),
     };
-    let cheaper = |own: usize| {
+    let found = |own: usize| {
         let mut all = beside(own, &|other| width(own, other))?;
-        // Straight lines between towns say nothing of the streets by which they leave.
-        let is_sketch = |line: usize| !is_of_roads && lines[line].course.len() == 2;
-        all.retain(|&(other, overlap)| {
-            !(is_sketch(own) && is_sketch(other))
-                || 2.0 * overlap.metres > lines[own].metres.min(lines[other].metres)
-        });
-        Ok(all)
+        if is_sketch(own) {
+            all.retain(|&(other, overlap)| {
+                overlap.metres > SKETCH_METRES || is_half(lines, [own, other], overlap)
+            });
+            all.extend(sketches.along(own, |other| width(own, other))?);
+        }
+        Ok(Vec::from_iter(
+            all.into_iter().map(|(other, overlap)| ([own.min(other), own.max(other)], overlap)),
+        ))
     };
-    let mut all: Vec<_> =
-        (0..lines.len()).into_par_iter().map(cheaper).collect::<Result<_, ImportError>>()?;
-    for [other, own] in twins(lines, ends) {
-        all[own].retain(|pair| pair.0 != other);
-        all[own].push((other, Overlap { metres: lines[own].metres.max(lines[other].metres), weight: 1.0 }));
-    }
-    for own in 0..all.len() {
-        let (before, rest) = all.split_at_mut(own);
-        rest[0].iter().for_each(|&(other, overlap)| before[other].push((own, overlap)));
+    let found: Vec<_> = (0..lines.len()).into_par_iter().map(found).collect::<Result<_, ImportError>>()?;
+    let whole =
+        |pair: [usize; 2]| Overlap { metres: lines[pair[0]].metres.max(lines[pair[1]].metres), weight: 1.0 };
+    let mut pairs = Vec::from_iter(twins(lines, ends).into_iter().map(|pair| (pair, whole(pair))));
+    pairs.extend(found.into_iter().flatten());
+    pairs.sort_by_key(|own| own.0);
+    pairs.dedup_by_key(|own| own.0);
+    let mut all = vec![Vec::new(); lines.len()];
+    for ([one, other], overlap) in pairs {
+        all[one].push((other, overlap));
+        all[other].push((one, overlap));
     }
     Ok(all)
+}
+
+fn is_half(lines: &[Line], pair: [usize; 2], overlap: Overlap) -> bool {
+    2.0 * overlap.metres > lines[pair[0]].metres.min(lines[pair[1]].metres)
+}
+
+/// Straight lines between towns, by their ends. They may all cross, but half of one lies on another only if an end does.
+struct Sketches<'a> {
+    lines: &'a [Line],
+    ends: Vec<(Position, Vec<usize>)>,
+    index: Index<usize>,
+}
+
+impl<'a> Sketches<'a> {
+    fn new(lines: &'a [Line], is_sketch: impl Fn(usize) -> bool) -> Self {
+        let mut ends = HashMap::<_, (_, Vec<_>)>::default();
+        for own in (0..lines.len()).filter(|&own| is_sketch(own)) {
+            lines[own]
+                .course
+                .iter()
+                .for_each(|&at| ends.entry(earth::key(at)).or_insert((at, Vec::new())).1.push(own));
+        }
+        let ends = Vec::from_iter(ends.into_values());
+        let index = Index::new(ends.iter().map(|end| [end.0; 2]).zip(0..)).for_wide_searches();
+        Self { lines, ends, index }
+    }
+
+    fn along(
+        &self,
+        own: usize,
+        width: impl Fn(usize) -> Option<f64>,
+    ) -> Result<Vec<(usize, Overlap)>, ImportError> {
+        let leg = |line: usize| [0, 1].map(|end| self.lines[line].course[end]);
+        let frame = Frame::of(leg(own));
+        let ends = self.index.along(leg(own), 3.0 * NEAR_METRES)?.into_iter().map(|end| &self.ends[end]);
+        let others =
+            ends.filter(|end| frame.place(end.0)[1].abs() <= 3.0 * NEAR_METRES).flat_map(|end| &end.1);
+        let beside = |&other: &usize| {
+            let overlap = frame.overlap(leg(other), width(other).filter(|_| other != own)?)?;
+            is_half(self.lines, [own, other], overlap).then_some((other, overlap))
+        };
+        Ok(others.filter_map(beside).collect())
+    }
 }
 
 /// Lines between the same two towns that may be one for all that is known: neither is drawn, or one is not and one is built.
@@ -110,25 +160,43 @@ fn twins(lines: &[Line], ends: impl Fn(&Line) -> [usize; 2]) -> Vec<[usize; 2]> 
     twins
 }
 
-/// Of two legs, which are straight in degrees. `scale` has the metres of a degree there.
-fn overlap(leg: [Position; 2], other: [Position; 2], scale: [f64; 2], width: f64) -> Option<Overlap> {
-    let flat =
-        |at: Position| [0, 1].map(|axis| (earth::beside(leg[0], at)[axis] - leg[0][axis]) * scale[axis]);
-    let [east, north] = flat(leg[1]);
-    let length = east.hypot(north);
-    let [from, to] =
-        other.map(flat).map(|[x, y]| [(x * east + y * north) / length, (y * east - x * north) / length]);
-    let slope = (to[1] - from[1]) / (to[0] - from[0]);
-    (slope.abs() <= MOST_TANGENT).then_some(())?;
-    let (mut start, mut end) = (from[0].min(to[0]).max(0.0), from[0].max(to[0]).min(length));
-    if slope != 0.0 {
-        let [one, two] = [-width, width].map(|aside| from[0] + (aside - from[1]) / slope);
-        (start, end) = (start.max(one.min(two)), end.min(one.max(two)));
+/// Metres along a leg, and beside it. A leg is straight in degrees.
+struct Frame {
+    start: Position,
+    scale: [f64; 2],
+    ahead: [f64; 2],
+    length: f64,
+}
+
+impl Frame {
+    fn of([start, end]: [Position; 2]) -> Self {
+        let scale = earth::metres_per_degree(earth::between([start, end], 0.5));
+        let [east, north] = [0, 1].map(|axis| (earth::beside(start, end)[axis] - start[axis]) * scale[axis]);
+        let length = east.hypot(north);
+        Self { start, scale, ahead: [east / length, north / length], length }
     }
-    let aside = |share: f64| (from[1] + slope * (start + share * (end - start) - from[0])).abs();
-    // Legs that only meet at their ends overlap by what is lost in rounding.
-    let metres = Some(end - start).filter(|&metres| metres > 1e-3 && aside(0.5) <= width)?;
-    let weight =
-        (0..8).map(|step| metres / 8.0 / (4.0 * aside((f64::from(step) + 0.5) / 8.0).max(ON_METRES))).sum();
-    Some(Overlap { metres, weight })
+
+    fn place(&self, at: Position) -> [f64; 2] {
+        let [x, y] =
+            [0, 1].map(|axis| (earth::beside(self.start, at)[axis] - self.start[axis]) * self.scale[axis]);
+        [x * self.ahead[0] + y * self.ahead[1], y * self.ahead[0] - x * self.ahead[1]]
+    }
+
+    fn overlap(&self, other: [Position; 2], width: f64) -> Option<Overlap> {
+        let [from, to] = other.map(|end| self.place(end));
+        let slope = (to[1] - from[1]) / (to[0] - from[0]);
+        (slope.abs() <= MOST_TANGENT).then_some(())?;
+        let (mut start, mut end) = (from[0].min(to[0]).max(0.0), from[0].max(to[0]).min(self.length));
+        if slope != 0.0 {
+            let [one, two] = [-width, width].map(|aside| from[0] + (aside - from[1]) / slope);
+            (start, end) = (start.max(one.min(two)), end.min(one.max(two)));
+        }
+        let aside = |share: f64| (from[1] + slope * (start + share * (end - start) - from[0])).abs();
+        // Legs that only meet at their ends overlap by what is lost in rounding.
+        let metres = Some(end - start).filter(|&metres| metres > 1e-3 && aside(0.5) <= width)?;
+        let weight = (0..8)
+            .map(|step| metres / 8.0 / (4.0 * aside((f64::from(step) + 0.5) / 8.0).max(ON_METRES)))
+            .sum();
+        Some(Overlap { metres, weight })
+    }
 }

@@ -1,6 +1,7 @@
 //! The edges that a ring could use, as lines on the ground.
 
 use crate::earth::{self, Position};
+use crate::hashing::HashMap;
 use crate::join::TOUCH_METRES;
 use crate::limits::lookup::bends;
 use crate::model::draft::Draft;
@@ -8,7 +9,7 @@ use crate::model::legend::{Entry, Stretch};
 use crate::price::role::Role;
 use crate::read::gis::OWN_TRENCH;
 use crate::read::tags::level::Level;
-use proof::rings::Trenches;
+use proof::rings::{Trenches, Walk};
 use rayon::prelude::*;
 
 /// Less than any price, so it only breaks ties.
@@ -35,9 +36,11 @@ pub struct Line {
     pub metres: f64,
     /// Of a metre.
     pub price: f64,
-    /// If not, it is a route that was given only by its two towns.
+    /// If not, it is a route that was given only by its ends, or as a straight line between two towns.
     pub is_drawn: bool,
     pub is_forced: bool,
+    /// Lines are in one block if a cycle has both.
+    pub block: u32,
     /// Of existing cable.
     pub is_in_ring: bool,
 }
@@ -67,7 +70,8 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
     };
     let is_of_roads = draft.recipe().is_some();
     let mut kinds = vec![(!is_of_roads).then_some(Kind::Road(0)); draft.edges.len()];
-    let mut is_forced = vec![false; kinds.len()];
+    // A forced line is ranked at its own price, so that to force a plan's cable changes nothing.
+    let mut stubs = HashMap::default();
     for entry in &draft.legend {
         match entry {
             Entry::Stretch(stretch @ Stretch((first, count), ..)) => {
@@ -77,13 +81,14 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
                     edges.for_each(|edge| kinds[edge] = Some(own));
                 }
             }
-            Entry::Forced(edge, _) => {
-                is_forced.get_mut(edge.wrapping_sub(1)).into_iter().for_each(|own| *own = true)
+            Entry::Forced(edge, stub) => {
+                stubs.extend(draft.edges.get(stub.wrapping_sub(1)).map(|own| (edge.wrapping_sub(1), own)))
             }
             _ => {}
         }
     }
     let is_in_ring = built_rings(map, |edge| matches!(kinds[edge], Some(Kind::Duct | Kind::Dug)));
+    let blocks = blocks(map, &walk);
     let line = |edge: usize| {
         let kind = kinds[edge].filter(|_| is_on_cycle(edge))?;
         let course = match draft.edges[edge].ends.map(|end| draft.positions[end]) {
@@ -96,12 +101,13 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
         // An exchange stands on its road.
         (kind != Kind::Drop || metres > TOUCH_METRES).then_some(())?;
         let ties = match kind {
-            _ if is_forced[edge] => 0.0,
             _ if is_in_ring[edge] => 1.0,
             Kind::Duct | Kind::Dug => 2.0,
             _ => 3.0,
         };
-        let price = draft.units(&draft.edges[edge].cost) as f64 / metres.max(1e-3) + ties * TIE;
+        let price = draft.units(&stubs.get(&edge).unwrap_or(&&draft.edges[edge]).cost) as f64
+            / metres.max(1e-3)
+            + ties * TIE;
         let is_drawn = is_of_roads || bends.contains_key(&edge);
         Some(Line {
             edge,
@@ -110,7 +116,9 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
             metres,
             price,
             is_drawn,
-            is_forced: is_forced[edge],
+            is_forced: stubs.contains_key(&edge),
+            block: blocks
+                [map.edges()[edge].0.into_iter().max_by_key(|&end| walk.entered[end as usize])? as usize],
             is_in_ring: is_in_ring[edge],
         })
     };
@@ -131,4 +139,22 @@ fn built_rings(map: &Trenches, is_built: impl Fn(usize) -> bool) -> Vec<bool> {
         walk.order.iter().filter(|&&own| walk.is_bridged(own)).flat_map(|&own| walk.by[own as usize]);
     bridges.for_each(|arc| is_in_ring[arc as usize / 2] = false);
     is_in_ring
+}
+
+/// For each vertex, the block of the edges that lead back from it to those that the walk reached before (Hopcroft and Tarjan).
+fn blocks(map: &Trenches, walk: &Walk) -> Vec<u32> {
+    let (mut low, mut blocks) = (walk.entered.clone(), Vec::from_iter(0..walk.entered.len() as u32));
+    let parent = |vertex: u32| Some(map.tail(walk.by[vertex as usize]?) as usize);
+    for &vertex in walk.order.iter().rev() {
+        let arcs = map.arcs_from(vertex).iter().filter(|&&arc| !map.is_drop(arc as usize / 2));
+        let own = arcs.map(|&arc| walk.entered[map.head(arc) as usize]).fold(low[vertex as usize], u32::min);
+        low[vertex as usize] = own;
+        parent(vertex).into_iter().for_each(|above| low[above] = low[above].min(own));
+    }
+    for &vertex in &walk.order {
+        if let Some(above) = parent(vertex).filter(|&above| low[vertex as usize] < walk.entered[above]) {
+            blocks[vertex as usize] = blocks[above];
+        }
+    }
+    blocks
 }

@@ -20,14 +20,21 @@ use streets::Streets;
 /// Returns how many metres of line have given way to another. `map` is the draft's.
 pub fn part(draft: &mut Draft, map: &Trenches) -> Result<f64, ImportError> {
     let lines = lines::on_cycles(draft, map);
-    let overlaps = beside::overlaps(&lines, |line| draft.edges[line.edge].ends, draft.recipe().is_some())?;
+    let overlaps = beside::overlaps(&lines, |line| draft.edges[line.edge].ends)?;
     if overlaps.iter().all(Vec::is_empty) {
         return Ok(0.0);
     }
     let mut metres = vec![0.0; draft.edges.len()];
     lines.iter().for_each(|line| metres[line.edge] = line.metres);
-    let Sharing { streets, yielded, .. } =
+    let Sharing { streets, yielded, forced_together, .. } =
         Sharing::settle(Streets::new(draft, map, metres), &lines, &overlaps);
+    if let Some(line) = forced_together {
+        let place = |[longitude, latitude]: &[f64; 2]| format!(" near {latitude:.5},{longitude:.5}");
+        let place = lines[line].course.first().map(place).unwrap_or_default();
+        return Err(ImportError(format!(
+            "two forced routes share a trench{place}, and would pass for a protected site's two routes; force only one"
+        )));
+    }
     let severed = closing_a_ring(&streets, draft, map, &lines, &yielded);
     edits::add_stand_ins(draft, &streets.stand_ins);
     let (own, necks) = streets.ends.split_at(draft.edges.len());
@@ -37,7 +44,8 @@ pub fn part(draft: &mut Draft, map: &Trenches) -> Result<f64, ImportError> {
     Ok(yielded.iter().filter(|&&own| lines[own].kind != Kind::Link).map(|&own| lines[own].metres).sum())
 }
 
-/// The edges to sever, so that no line that gave way is on a cycle. The cheapest stay whole, and a link that led only to them does not come first.
+/// The edges to sever, so that no line that gave way is on a cycle. The cheapest stay whole, before the links that lead
+/// only to them.
 fn closing_a_ring(
     streets: &Streets,
     draft: &Draft,

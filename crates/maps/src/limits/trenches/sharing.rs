@@ -15,6 +15,8 @@ pub struct Sharing<'a> {
     pub streets: Streets,
     /// The lines that have given way.
     pub yielded: Vec<usize>,
+    /// One of two forced lines in one trench, if there are such.
+    pub forced_together: Option<usize>,
     lines: &'a [Line],
     overlaps: &'a [Vec<(usize, Overlap)>],
     /// For each edge.
@@ -34,7 +36,7 @@ impl<'a> Sharing<'a> {
     pub fn settle(streets: Streets, lines: &'a [Line], overlaps: &'a [Vec<(usize, Overlap)>]) -> Self {
         let mut line_of = vec![None; streets.ends.len()];
         lines.iter().enumerate().for_each(|(own, line)| line_of[line.edge] = Some(own));
-        let mut all = Self { streets, yielded: Vec::new(), lines, overlaps, line_of };
+        let mut all = Self { streets, yielded: Vec::new(), forced_together: None, lines, overlaps, line_of };
         all.close_new_ways();
         all.close_copies(|line| !line.is_built());
         all.close_copies(|_| true);
@@ -118,6 +120,8 @@ impl<'a> Sharing<'a> {
             self.lines[own].kind == Kind::Dug
                 && roads.map(|pair| pair.1.metres).sum::<f64>() > self.lines[own].metres / 2.0
         };
+        // After a plain tree, an exchange may need such a drop for its first ring.
+        let has_rings = self.lines.iter().any(|line| line.kind == Kind::Dug && line.is_in_ring);
         let is_new = |&own: &usize| {
             let Line { edge, kind, metres, .. } = self.lines[own];
             let [from, to] = self.streets.ends[edge];
@@ -131,8 +135,7 @@ impl<'a> Sharing<'a> {
                 }
                 Kind::Drop => {
                     let is_road = |line: usize| matches!(self.lines[line].kind, Kind::Road(_));
-                    at(to).any(|line| self.lines[line].is_in_ring && is_in_a_road(line))
-                        && !at(to).any(is_road)
+                    has_rings && at(to).any(is_in_a_road) && !at(to).any(is_road)
                 }
                 _ => false,
             }
@@ -218,7 +221,9 @@ impl<'a> Sharing<'a> {
             }
         }
         let Some((both, taps)) = fork else {
-            _ = self.give_way(lines[0].iter().copied()) || self.give_way(lines[1].iter().copied());
+            if !self.give_way(lines[0].iter().copied()) && !self.give_way(lines[1].iter().copied()) {
+                self.forced_together = Some(lines[0][0]);
+            }
             return;
         };
         let vertex = both[0].ends()[0];
@@ -235,6 +240,8 @@ impl<'a> Sharing<'a> {
             let taps = [0, 1].map(|own| {
                 let shared = HashSet::from_iter(lines[own].iter().map(|&line| self.lines[line].edge));
                 let last = both[own].edges.iter().rposition(|edge| shared.contains(edge)).unwrap_or(0);
+                // The way back from a tap to an exchange ends there.
+                let last = if self.streets.has_exchange(both[own].vertices[0]) { 0 } else { last };
                 Vec::from_iter((1..=last).filter(|&place| self.streets.is_tap(both[own].vertices[place])))
             });
             (both, taps)

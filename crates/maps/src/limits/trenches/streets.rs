@@ -71,6 +71,12 @@ impl Streets {
         self.is_tap[vertex]
     }
 
+    /// Whether an exchange is there, or stands on it.
+    pub fn has_exchange(&self, vertex: usize) -> bool {
+        let is_seat = |&edge: &usize| self.metres[edge] == 0.0 && self.is_root[self.beyond(edge, vertex)];
+        self.is_root[vertex] || self.edges[vertex].iter().any(is_seat)
+    }
+
     pub fn edges_at(&self, vertex: usize) -> &[usize] {
         &self.edges[vertex]
     }
