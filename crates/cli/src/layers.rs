@@ -111,7 +111,18 @@ impl Opened {
         instance_of(&answer, &self.path).filter(|(atlas, _)| atlas.is_geographic())
     }
 
-    /// The same as a plan's file.
+    /// The same for its `plan`.
+    pub fn original_of(&self, plan: &Drawing) -> Option<(Atlas, Passed<'static>)> {
+        let named = Answer { name: plan.instance_name()?, ..Answer::default() };
+        paths_of_instance(&named, &self.path).find_map(|file| {
+            let input = Input::read_map(&file).ok()?;
+            let atlas = input.loaded.atlas(&input.bytes).ok()?;
+            let answer = atlas.answer_of(plan).filter(|own| own.edges.is_some())?;
+            Some((atlas, Passed::owning(&input.bytes, answer).ok()?))
+        })
+    }
+
+    /// Its one answer as a plan's file.
     pub fn drawn(&self) -> Option<Self> {
         let mut plan = Vec::new();
         match self.country() {

@@ -123,7 +123,12 @@ fn with_start(path: &Path, mut bytes: Vec<u8>, answer: Option<&Opened>) -> Resul
 fn read_start(given: &Opened, input: &Input) -> Result<Vec<u8>> {
     let atlas = || input.loaded.atlas(&input.bytes);
     if !given.is_answer() {
-        return Ok(atlas()?.start_along(&given.drawing()?)?);
+        let (atlas, plan) = (atlas()?, given.drawing()?);
+        let is_of_another = atlas.is_geographic() && atlas.answer_of(&plan).is_none();
+        return Ok(match is_of_another.then(|| given.original_of(&plan)).flatten() {
+            Some((old, answer)) => atlas.start_from(&old, &answer, false)?,
+            None => atlas.start_along(&plan)?,
+        });
     }
     let mut answers = given.answers();
     let own = answers.iter().rposition(|own| own.edges.is_some() && own.instance == input.loaded.hash());

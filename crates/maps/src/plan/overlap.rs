@@ -73,9 +73,11 @@ impl Overlap {
             });
             let lines = [0, 1]
                 .map(|side| Vec::from_iter(open[side].iter().map(|&own| &plans[side][own].polyline[..])));
+            // A drop is straight.
+            let corner = if of_drops { ROUNDING_METRES } else { metres };
             let cover = |side: usize| Cover::new(lines[side].iter().copied());
             let (covers, spans) =
-                rayon::join(|| [0, 1].map(cover), || surplus::of([&lines[0], &lines[1]], metres));
+                rayon::join(|| [0, 1].map(cover), || surplus::of([&lines[0], &lines[1]], metres, corner));
             let spans = spans?.into_iter().zip(open).enumerate().flat_map(|(side, (spans, open))| {
                 open.into_iter().map(move |own| (side, own)).zip(spans).filter(|own| !own.1.is_empty())
             });

@@ -22,8 +22,8 @@ struct Pair {
     apart: f64,
 }
 
-/// For each line of two plans, the metres along it that are surplus. A stretch of up to `metres` is only a corner.
-pub fn of(plans: [&[&[Position]]; 2], metres: f64) -> Result<[Vec<Spans>; 2], Crowded> {
+/// For each line of two plans, the metres along it that are surplus. A shorter stretch is only a `corner`.
+pub fn of(plans: [&[&[Position]]; 2], metres: f64, corner: f64) -> Result<[Vec<Spans>; 2], Crowded> {
     let legs = plans.map(|lines| {
         Vec::from_iter(lines.iter().flat_map(|line| line.windows(2).map(|leg| [leg[0], leg[1]])))
     });
@@ -63,7 +63,7 @@ pub fn of(plans: [&[&[Position]]; 2], metres: f64) -> Result<[Vec<Spans>; 2], Cr
                 spans.extend(left.map(|span| span.map(|share| reached + share * length)));
                 reached += length;
             }
-            merged(spans).into_iter().filter(|[from, to]| to - from > metres).collect()
+            merged(spans).into_iter().filter(|[from, to]| to - from > corner).collect()
         };
         plans[side].iter().map(of_line).collect()
     }))

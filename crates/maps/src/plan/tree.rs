@@ -35,6 +35,11 @@ fn read(text: &str, most: usize) -> Option<Vec<usize>> {
 }
 
 impl Drawing {
+    /// What its instance was called, if it names one.
+    pub fn instance_name(&self) -> Option<String> {
+        self.head.text(&["instance"]).and(self.head.text(&["name"]))
+    }
+
     /// The name and the cost that it states, if it names no instance.
     pub fn unsealed_answer(&self) -> Option<Answer> {
         let cost = amount(&self.head, "cost").filter(|_| self.head.text(&["instance"]).is_none())?;

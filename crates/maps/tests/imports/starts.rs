@@ -71,6 +71,10 @@ fn any_plan_among_parallel_edges_starts_at_no_more_than_its_cost() {
 
 /// Sixteen blocks, with duct along some streets. It has a longest route, rings, capacities or no rule.
 fn town(seed: u64, tariffs: &'static str) -> Solved {
+    town_in_order(seed, tariffs, false)
+}
+
+fn town_in_order(seed: u64, tariffs: &'static str, is_reversed: bool) -> Solved {
     let (dice, rule) = (&mut Pcg64Mcg::seed_from_u64(seed), seed % 4);
     let street = |own: u32| {
         let at = 100.0 * f64::from(own / 2);
@@ -91,7 +95,7 @@ fn town(seed: u64, tariffs: &'static str) -> Solved {
     };
     let town = Town {
         sites: layer(exchanges.into_iter().chain((0..12).map(house))),
-        roads: lines(&streets),
+        roads: lines(&if is_reversed { streets.iter().rev().copied().collect() } else { streets.clone() }),
         existing: Some(lines(&[streets[seed as usize % 10], streets[(seed as usize + 3) % 10]])),
         max_route: (rule == 0).then_some(330.0),
         rules: Rules { reach: (seed % 8 == 0).then_some(60.0), ..Rules::default() },
@@ -119,4 +123,27 @@ fn a_lower_price_starts_at_no_more_than_the_old_plan() {
             assert!(cost <= old.cost, "seed {seed}, way {way}: {cost} for {}", old.cost);
         }
     }
+}
+
+/// With rings. The second has its roads in another order, and so other numbers.
+fn reordered() -> impl Iterator<Item = [Solved; 2]> {
+    (0..25).map(|seed| [false, true].map(|own| town_in_order(4 * seed + 1, "class,price\n*,1\n", own)))
+}
+
+#[test]
+fn a_tree_is_carried_into_an_import_with_other_numbers() {
+    for [old, new] in reordered().take(8) {
+        let section = new.atlas.start_from(&old.atlas, &old.answer, false).unwrap();
+        assert!(started(&section, &new.file).1 <= old.cost + 0.3);
+    }
+}
+
+#[test]
+fn so_is_a_plan_without_its_instance() {
+    known::fails("a-plan-alone-starts-dearer-under-a-rule", "it starts dearer", || {
+        for [old, new] in reordered() {
+            let section = new.atlas.start_along(&old.drawing()).unwrap();
+            assert!(started(&section, &new.file).1 <= old.cost + 0.3, "it starts dearer");
+        }
+    });
 }
