@@ -10,4 +10,4 @@ Class 5. Open. Found by a fuzzer of starts, which was written for [the fix of ma
 
 **Cost.** The old instance is read.
 
-**Test.** `so_is_a_plan_without_its_instance` in `crates/maps/tests/imports/starts.rs` is expected to fail.
+**Test.** `so_is_a_plan_without_its_instance` in `crates/maps/tests/imports/starts.rs` is expected to fail. `a_plan_beside_its_instance_starts_another_import_at_its_own_cost` in the end-to-end `gate.rs` shows what was mended.

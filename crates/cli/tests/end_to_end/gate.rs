@@ -120,3 +120,29 @@ fn a_forced_variant_of_release_0_6_is_solved_once_its_route_is_forced_again() {
     fleet.desk.run("what-if old.stp --force west:middle -o new.stp").exits(0);
     assert_eq!(fleet.desk.run("solve new.stp --json").exits(0).answer()["cost"], 620);
 }
+
+#[test]
+fn a_plan_beside_its_instance_starts_another_import_at_its_own_cost() {
+    let desk = Desk::new();
+    let line = json!({"type": "LineString", "coordinates": [[9, 48], [9.001, 48]]});
+    desk.write("roads.geojson", json!({"type": "Feature", "properties": {}, "geometry": line}).to_string());
+    let mut rows = [
+        "w,48,9,1,2",
+        "e,48,9.001,1,2",
+        "a,48.0002,9.0005,,",
+        "b,48.0001,9.0007,,",
+        "c,48.0004,9.0003,,",
+        "d,48.0001,9.0002,,",
+    ];
+    for name in ["old", "new"] {
+        desk.write("sites.csv", format!("id,lat,lon,source,capacity\n{}\n", rows.join("\n")));
+        desk.run(&format!("import --roads roads.geojson --sites sites.csv --reach 45 -o {name}.stp"))
+            .exits(0);
+        rows.reverse();
+    }
+    let old = desk.run("solve old.stp --gpkg old.gpkg --json").exits(0).answer();
+    assert_eq!(
+        desk.run("solve new.stp --start old.gpkg --json").exits(0).answer()["start"]["cost"],
+        old["cost"]
+    );
+}
