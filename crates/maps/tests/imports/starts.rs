@@ -90,7 +90,7 @@ fn town_in_order(seed: u64, tariffs: &'static str, is_reversed: bool) -> Solved 
     let exchanges = [[5.0, -8.0], [395.0, 408.0]]
         .map(|at| point(at, json!({"id": at[0], "source": 1, "capacity": capacity})));
     let house = |id: u32| {
-        let own = json!({"id": format!("h{id}"), "revenue": dice.random_range(50..900), "protect": u8::from(rule == 1 && id % 5 == 0)});
+        let own = json!({"id": format!("h{id}"), "revenue": dice.random_range(50..900), "protect": u8::from(rule == 1 && id.is_multiple_of(5))});
         point([dice.random_range(5.0..395.0), dice.random_range(5.0..395.0)], own)
     };
     let town = Town {
@@ -98,7 +98,7 @@ fn town_in_order(seed: u64, tariffs: &'static str, is_reversed: bool) -> Solved 
         roads: lines(&if is_reversed { streets.iter().rev().copied().collect() } else { streets.clone() }),
         existing: Some(lines(&[streets[seed as usize % 10], streets[(seed as usize + 3) % 10]])),
         max_route: (rule == 0).then_some(330.0),
-        rules: Rules { reach: (seed % 8 == 0).then_some(60.0), ..Rules::default() },
+        rules: Rules { reach: seed.is_multiple_of(8).then_some(60.0), ..Rules::default() },
         tariffs: Some(tariffs),
         ..Town::default()
     };
