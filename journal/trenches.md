@@ -25,6 +25,8 @@ It is `maps/src/limits/trenches`. Legs that run within 15 degrees of each other 
 | Two streets have a junction in common | A *neck*: both leave it by one free edge, so one route passes, and a route may still turn from one into the other | Nothing |
 | Any other | One gives way, and first one that has a way round | [Plans that would have used it safely](bugs/a-line-gives-way-to-a-ring-that-it-could-pass.md) |
 
+Of two lines at one price, that with the longer edges gives way. With the order left to rounding, a street that was drawn twice lost the copy that its sites tapped, and was dug one and a half times.
+
 Roads share a trench within 3.5 m. With the 10 m of a surveyed duct, every pavement and most hairpins would.
 
 ## A plan that is given back

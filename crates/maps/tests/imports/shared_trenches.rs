@@ -314,6 +314,19 @@ fn to_force_a_road_of_the_ring_leaves_the_duct_that_ends_beside_it() {
     }
 }
 
+#[test]
+fn a_dead_end_that_is_drawn_twice_is_dug_once() {
+    let length = 2e3;
+    for middle in [1e3, 700.0] {
+        let roads = lines(&[&[[0.0, 0.0], [length, 0.0]], &[[0.0, 0.0], [middle, -0.5], [length, 0.0]]]);
+        let site = |own: u8| {
+            point([f64::from(own) * length / 2.0, -10.0], json!({"source": own == 0, "protect": 1}))
+        };
+        let plan = Town { roads, sites: layer([0, 1, 2].map(site)), ..Town::default() }.plan();
+        assert!(plan.cost < length + 31.0, "{}", plan.cost);
+    }
+}
+
 /// Blocks whose streets have pavements, copies and ducts here and there, and some of which fork sharply.
 fn doubled_village(seed: u64) -> Town {
     let dice = &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed);

@@ -14,6 +14,8 @@ use rayon::prelude::*;
 
 /// Less than any price, so it only breaks ties.
 const TIE: f64 = 1e-9;
+/// More than the rounding of a price.
+const LENGTH_SHARE: f64 = 0.005;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
@@ -108,6 +110,8 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
         let price = draft.units(&stubs.get(&edge).unwrap_or(&&draft.edges[edge]).cost) as f64
             / metres.max(1e-3)
             + ties * TIE;
+        // Of like lines the one with longer edges gives way, since fewer sites and side roads meet it.
+        let price = price * (1.0 + LENGTH_SHARE * metres / (metres + 20.0));
         let is_drawn = is_of_roads || bends.contains_key(&edge);
         Some(Line {
             edge,

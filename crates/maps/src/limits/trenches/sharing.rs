@@ -182,7 +182,11 @@ impl<'a> Sharing<'a> {
             .filter(|&own| around[own] >= 1.0 && self.streets.is_tap(street.vertices[own]));
         let between = Vec::from_iter(between);
         let [from, to] = street.ends();
-        if between.is_empty() || from == to && self.give_way(pairs.iter().map(|pair| pair.0)) {
+        // A loop that mostly lies on itself is a dead end that is drawn twice, however short.
+        let is_doubled = 3.0 * sum(pairs).metres > street.metres
+            && pairs.iter().any(|pair| !self.lines[pair.0].is_in_ring);
+        if from == to && (is_doubled || !between.is_empty()) && self.give_way(pairs.iter().map(|pair| pair.0))
+        {
             return;
         }
         self.expose(street, &between);

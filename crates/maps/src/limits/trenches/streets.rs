@@ -73,6 +73,7 @@ impl Streets {
 
     /// Whether an exchange is there, or stands on it.
     pub fn has_exchange(&self, vertex: usize) -> bool {
+        let vertex = self.place(vertex);
         let is_seat = |&edge: &usize| self.metres[edge] == 0.0 && self.is_root[self.beyond(edge, vertex)];
         self.is_root[vertex] || self.edges[vertex].iter().any(is_seat)
     }
