@@ -272,16 +272,11 @@ fn admit(id: RequestId, spec: Spec, Context { jobs, answers, out, .. }: &mut Con
             "the fleet holds too many jobs: forget some old ones".into(),
         ));
     }
-    // It shares the slow links with the other files that clients are waiting for here.
-    let others = jobs.running().filter(|job| answers.waiters(job.id) > 0 && !job.acknowledged.is_any());
-    let ahead: u32 = others.map(|job| job.spec.file.length >> 20).sum();
-    let transfer = out.timing.transfer_per_mib() * (spec.file.length >> 20)
-        + out.timing.batch_transfer_per_mib() * ahead;
-    let deadline = out.now() + out.timing.request + transfer;
+    let patience = out.timing.request + out.timing.transfer(spec.file.length);
     let Some(job) = jobs.learn(spec, out) else { return unacceptable() };
     if answers.waiters(job.id) >= MOST_WAITING_REQUESTS {
         return Handled::Replied(too_many());
     }
-    answers.wait(Waiter::new(id, None, deadline).of_submission(), job, out);
+    answers.wait(Waiter::of_submission(id, patience, out), job, out);
     Handled::Passed
 }

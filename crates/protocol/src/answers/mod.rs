@@ -98,6 +98,8 @@ pub struct Answers {
     registers: BTreeMap<JobId, Register>,
     /// How many of them have a poll under way.
     polls: u32,
+    /// When this peer last heard that a file which was waiting for a second site has got there.
+    crossed: Time,
 }
 
 impl Answers {
@@ -346,6 +348,13 @@ impl Answers {
         let register = self.registers.entry(job.id).or_default();
         self.polls -= u32::from(register.is_polling());
         register.polls_at_peer = self.polls;
+        let is_queued = !job.was_stored_twice();
+        if std::mem::replace(&mut job.acknowledged.is_queued, is_queued) && !is_queued {
+            self.crossed = out.now();
+        }
+        if is_queued || self.crossed == out.now() {
+            register.wait_behind(self.crossed);
+        }
         let is_busy =
             register.advance(job, self.tombstones.may_skip_poll(job), &mut self.keepers, overlay, out);
         if !is_busy && !job.is_running() {

@@ -21,6 +21,8 @@ pub struct Waiter {
     request: RequestId,
     seen: Option<Cost>,
     deadline: Time,
+    /// Of a submission: how long it outwaits the last file that crossed, and when it gives up all the same.
+    queueing: Option<(Duration, Time)>,
     /// Only a poll that began after the request can answer it.
     in_poll: bool,
     accepts_two_sites: bool,
@@ -29,12 +31,22 @@ pub struct Waiter {
 
 impl Waiter {
     pub fn new(request: RequestId, seen: Option<Cost>, deadline: Time) -> Self {
-        Self { request, seen, deadline, in_poll: false, accepts_two_sites: false, needs_copies: false }
+        Self {
+            request,
+            seen,
+            deadline,
+            queueing: None,
+            in_poll: false,
+            accepts_two_sites: false,
+            needs_copies: false,
+        }
     }
 
     /// Its client may never have been told of the job, whatever the keepers have stored. So two sites must hold the file now.
-    pub fn of_submission(self) -> Self {
-        Self { needs_copies: true, ..self }
+    pub fn of_submission(request: RequestId, patience: Duration, out: &Outbox) -> Self {
+        let deadline = out.now() + patience;
+        let queueing = Some((patience, deadline + out.timing.longest_queue()));
+        Self { needs_copies: true, queueing, ..Self::new(request, None, deadline) }
     }
 
     /// If the keepers do not answer, it takes a proved answer that two sites have stored.
@@ -63,6 +75,15 @@ impl Register {
     pub fn wait(&mut self, waiter: Waiter, job: &mut Job) {
         self.waiters.push(waiter);
         job.acknowledged.set_awaited(true);
+    }
+
+    /// The job's file shares the links with others, of any peer and user. One of those `crossed` then, so the queue moves.
+    pub fn wait_behind(&mut self, crossed: Time) {
+        for waiter in &mut self.waiters {
+            if let Some((patience, latest)) = waiter.queueing {
+                waiter.deadline = waiter.deadline.max(latest.min(crossed + patience));
+            }
+        }
     }
 
     pub fn is_polling(&self) -> bool {

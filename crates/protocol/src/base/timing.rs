@@ -120,8 +120,8 @@ in_beats! {
     second_copy = 1 / 50;
     /// A generous time for a MiB to cross a slow link.
     transfer_per_mib = 1;
-    /// The same for one of a batch, which keeps the link full.
-    batch_transfer_per_mib = 1 / 2;
+    /// A submission waits no longer than this while other files cross, since its own may be one that never will.
+    longest_queue = 300;
     /// A patch to a large job's tree has crossed to a gateway by then, though one request was lost.
     patch = 4 / 5;
     /// A chunk is asked for elsewhere after this. Sooner would only lengthen a slow link's queue.

@@ -157,8 +157,10 @@ impl Files {
             _ => Need::Work,
         };
         let solved_in = job.hints.presolver(out).map(|holder| holder.site);
+        let owner = (lacks_file && holds_up_answers).then(|| job.owner(out));
         let purpose = Purpose {
             need,
+            owner,
             is_idle_plan: false,
             is_spare_file: !is_awaited,
             is_crossing: job.is_crossing(),

@@ -12,6 +12,8 @@ pub struct Acknowledgement {
     is_awaited: bool,
     /// A poll waits for two sites to hold the file.
     pub awaits_copies: bool,
+    /// At the job's last turn, two sites had yet to store the file.
+    pub is_queued: bool,
 }
 
 impl Acknowledgement {

@@ -37,6 +37,7 @@ mod placing;
 mod planners;
 mod power_cuts;
 mod priority;
+mod queueing;
 mod quorum;
 mod receipts;
 mod recoveries;

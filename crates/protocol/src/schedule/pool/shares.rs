@@ -25,8 +25,7 @@ pub fn weigh(jobs: &mut Jobs, out: &Outbox) {
     let counts = |job: &Job| job.file.is_held() || job.was_stored_twice();
     let mut users = BTreeMap::<_, f64>::new();
     jobs.for_each_running(|job| {
-        let name = || (out.config().owner_of)(&job.spec.options).unwrap_or_default();
-        job.hints.owner.get_or_insert_with(|| JobId::of(name().as_bytes()).short());
+        job.owner(out);
         *users.entry(job.hints.owner).or_default() += if counts(job) { by_priority(job) } else { 0.0 };
     });
     jobs.for_each_running(|job| {

@@ -16,7 +16,7 @@ use crate::base::tuning::{
     LEAST_CHUNK_BYTES, MANIFEST_PIECE, MOST_ACTIVE_DOWNLOADS, MOST_SOURCES,
 };
 use crate::overlay::Overlay;
-use crate::{BlobId, Bytes, JobId, PeerId, Site, Time};
+use crate::{BlobId, Bytes, Digest, JobId, PeerId, Site, Time};
 use search::flaws::{Flaw, is_planted};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -63,6 +63,8 @@ pub struct Purpose {
     pub is_crossing: bool,
     /// Where the job's presolve is.
     pub solved_in: Option<Site>,
+    /// Of a file that has yet to be stored twice. Users share the links.
+    pub owner: Option<u64>,
 }
 
 pub fn feeder(overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
@@ -105,6 +107,24 @@ fn chunk_count(blob: BlobId) -> u32 {
 
 fn chunk_weight(blob: BlobId) -> usize {
     (blob.length as usize).clamp(LEAST_CHUNK_BYTES, CHUNK_BYTES)
+}
+
+/// The files of several owners take turns at the places that they hold in the queue, and each owner's keep their order.
+/// Of the owners' first files, the one with the fewest chunks in flight leads.
+fn share_among_owners<Key>(queue: &mut Vec<(Key, &mut Download)>) {
+    let owners = || queue.iter().filter_map(|(_, download)| download.purpose.owner);
+    if owners().min() == owners().max() {
+        return;
+    }
+    let is_owned = Vec::from_iter(queue.iter().map(|(_, download)| download.purpose.owner.is_some()));
+    let (mut owned, others): (Vec<_>, Vec<_>) = queue.drain(..).partition(|it| it.1.purpose.owner.is_some());
+    let mut ahead = BTreeMap::<_, usize>::new();
+    owned.sort_by_cached_key(|(_, download)| {
+        let turn = ahead.entry(download.purpose.owner).and_modify(|turn| *turn += 1).or_default();
+        (*turn, download.in_flight.len())
+    });
+    let mut lines = [others, owned].map(Vec::into_iter);
+    queue.extend(is_owned.into_iter().filter_map(|is_owned| lines[usize::from(is_owned)].next()));
 }
 
 impl Downloads {
@@ -200,9 +220,13 @@ impl Downloads {
     }
 
     pub fn keep_only(&mut self, job: JobId, blobs: [Option<BlobId>; 2]) {
-        self.active.retain(|&(other, blob), download| {
-            other != job || blobs.contains(&Some(blob)) || download.purpose.need == Need::Task
-        });
+        let first = (job, BlobId { digest: Digest([0; 16]), length: 0 });
+        let own = self.active.range(first..).take_while(|((other, _), _)| *other == job);
+        let idle =
+            own.filter(|((_, blob), it)| !blobs.contains(&Some(*blob)) && it.purpose.need != Need::Task);
+        for key in Vec::from_iter(idle.map(|(&key, _)| key)) {
+            self.active.remove(&key);
+        }
     }
 
     /// Returns the blob once it is whole and matches its digest, or the chunk's piece once that is whole.
@@ -270,6 +294,7 @@ impl Downloads {
         let mut queue: Vec<_> = self.active.iter_mut().collect();
         queue.retain(|(_, download)| download.next > 0 || !must_wait(download.purpose));
         queue.sort_by_key(|(_, download)| (download.purpose.need, download.due));
+        share_among_owners(&mut queue);
         for (&(job, blob), download) in queue {
             let Some(source) = download.source(blob, self.fed, overlay, out) else { continue };
             let (abroad, bytes) = (out.is_abroad(source), in_flight.entry(source.site).or_default());

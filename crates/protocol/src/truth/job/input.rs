@@ -21,6 +21,12 @@ impl Job {
             && !mark.is_final()
     }
 
+    /// A hash of the user's name, which is kept in the hints from then on.
+    pub fn owner(&mut self, out: &Outbox) -> u64 {
+        let name = || (out.config().owner_of)(&self.spec.options).unwrap_or_default();
+        *self.hints.owner.get_or_insert_with(|| crate::Digest::of(name().as_bytes()).short())
+    }
+
     /// For how long it has awaited its upload, while nobody offered the file.
     pub fn abandoned_for(&self, out: &Outbox) -> Duration {
         if self.awaits_upload() { out.since(self.last_sign) } else { Duration::ZERO }
