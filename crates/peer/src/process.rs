@@ -126,7 +126,8 @@ pub fn run(mut options: Options) -> Result<Ending> {
 
     let (events, event_queue) = mpsc::channel(QUEUE_LENGTH);
     let (questions, question_queue) = mpsc::channel(QUEUE_LENGTH);
-    let (endings, _) = broadcast::channel(64);
+    // A batch ends hundreds between two looks of a page.
+    let (endings, _) = broadcast::channel(4096);
     let budget = options.memory.unwrap_or_else(memory::available);
     let memory = Memory::new(budget);
     let library = Arc::new(Library::new(memory.clone()));

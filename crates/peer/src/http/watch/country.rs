@@ -145,7 +145,9 @@ async fn draw_sites(state: &Arc<State>, job: JobId) -> Outcome<bool> {
 async fn draw_plan(state: Arc<State>, job: JobId, detail: Detail) {
     let key = (job, Some(detail.clone()));
     let draw = async {
-        let _turn = state.watch.pyramids.drawings.wait(None).await;
+        let Some(_turn) = state.watch.pyramids.turn_to_draw(&key, caller::credential()).await else {
+            return Ok(());
+        };
         let view = readings::with_tree(&state, readings::current(&state, job).await?).await?;
         let (edition, inputs) = (edition(&view, &detail), Job::inputs(&state, &view).await?);
         keep(&state, &key, edition, map_work::run(&state, Task::Pyramid(detail), inputs).await?)

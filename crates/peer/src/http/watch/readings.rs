@@ -17,6 +17,7 @@ const WAIT_FOR_READS: Duration = Duration::from_millis(250);
 /// Starts the reads that are due, and gives them a moment. `jobs` are all that exist, oldest first.
 pub async fn refresh(state: &Arc<State>, jobs: Vec<JobId>) {
     let now = Instant::now();
+    lock(&state.watch.readings).heed(&state.endings, now);
     let due = lock(&state.watch.readings).take_due(&jobs, now);
     let reads: Vec<_> = due.into_iter().map(|job| tokio::spawn(read(state.clone(), job))).collect();
     for read in reads {

@@ -8,6 +8,8 @@ use protocol::{JobId, JobView, Mark, Status};
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::broadcast::error::TryRecvError;
+use tokio::sync::broadcast::{Receiver, Sender};
 use tokio::time::Instant;
 
 const BETWEEN_READS: Duration = Duration::from_secs(1);
@@ -21,7 +23,7 @@ const MOST_READS_AT_ONCE: usize = 64;
 const GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Readings(HashMap<JobId, Reading>);
+pub struct Readings(HashMap<JobId, Reading>, Option<Receiver<String>>);
 
 #[derive(Default)]
 struct Reading {
@@ -33,6 +35,8 @@ struct Reading {
     doubt: Option<String>,
     due: Option<Instant>,
     is_under_way: bool,
+    /// This peer has heard of the job's end, which that view may be older than.
+    may_have_ended: bool,
 }
 
 pub fn has_ended(view: &JobView) -> bool {
@@ -74,6 +78,24 @@ impl Readings {
         Arc::ptr_eq(reading.view.as_ref()?, view).then_some(&mut reading.answer)
     }
 
+    /// A job whose end this peer has heard of is due at once, however many are running.
+    pub fn heed(&mut self, endings: &Sender<String>, now: Instant) {
+        let endings = self.1.get_or_insert_with(|| endings.subscribe());
+        let hurry = |reading: &mut Reading| {
+            reading.may_have_ended = true;
+            reading.due = reading.due.map(|due| due.min(now));
+        };
+        loop {
+            match endings.try_recv() {
+                Ok(job) => job.parse().ok().and_then(|job| self.0.get_mut(&job)).into_iter().for_each(hurry),
+                Err(TryRecvError::Lagged(_)) => {
+                    self.0.values_mut().filter(|it| it.is_running()).for_each(hurry)
+                }
+                Err(_) => return,
+            }
+        }
+    }
+
     pub fn take_due(&mut self, jobs: &[JobId], now: Instant) -> Vec<JobId> {
         let existing: HashSet<_> = jobs.iter().collect();
         self.0.retain(|job, reading| existing.contains(job) && !reading.is_outdated(now));
@@ -88,7 +110,9 @@ impl Readings {
         due.sort_by_key(|&(due, _)| due);
         let due: Vec<_> = due.into_iter().map(|(_, job)| job).take(room).collect();
         for &job in &due {
-            self.0.entry(job).and_modify(|reading| reading.is_under_way = true);
+            self.0
+                .entry(job)
+                .and_modify(|reading| (reading.is_under_way, reading.may_have_ended) = (true, false));
         }
         due
     }
@@ -104,6 +128,7 @@ impl Readings {
             Some(Status::TimeLimit | Status::Cancelled | Status::Failed) if reading.doubt.is_none() => {
                 Some(BETWEEN_READS_OF_STOPPED)
             }
+            _ if reading.may_have_ended => Some(Duration::ZERO),
             _ => Some(BETWEEN_READS.max(Duration::from_secs(1) * running / MOST_READS_PER_SECOND)),
         };
         reading.due = pause.map(|pause| Instant::now() + pause);
@@ -159,6 +184,25 @@ mod tests {
         assert!(readings.unchanged(job, old, now).is_some() && readings.take_due(&[job], now).is_empty());
         assert!(readings.unchanged(job, new, now).is_none());
         assert_eq!(readings.take_due(&[job], now), [job]);
+    }
+
+    #[test]
+    fn one_of_many_running_jobs_is_read_as_soon_as_it_ends_even_during_a_read() {
+        let jobs = Vec::from_iter((0..60).map(|number| JobId::of(&[number])));
+        let (mut readings, endings) = (Readings::default(), Sender::new(8));
+        let look = |readings: &mut Readings| {
+            readings.heed(&endings, Instant::now());
+            readings.take_due(&jobs, Instant::now())
+        };
+        let read =
+            |readings: &mut Readings, job| readings.record(job, None, Ok(JobView { job, ..running_job() }));
+        look(&mut readings).into_iter().for_each(|job| read(&mut readings, job));
+        endings.send(jobs[0].to_string()).unwrap();
+        assert_eq!(look(&mut readings), [jobs[0]]);
+        endings.send(jobs[0].to_string()).unwrap();
+        assert!(look(&mut readings).is_empty());
+        read(&mut readings, jobs[0]);
+        assert_eq!(look(&mut readings), [jobs[0]]);
     }
 
     #[test]
