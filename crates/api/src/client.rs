@@ -2,9 +2,10 @@
 //! next one instead of being waited for.
 
 use crate::connection::{Call, Connections, Reply};
+use crate::favourite::Favourite;
 use crate::pulse::Pulse;
 use crate::race::{Race, STALLED_REPLY, too_late};
-use crate::resuming::{self, Gathered};
+use crate::resuming::{Gathered, Sending};
 use crate::{
     Answer, Collection, Copies, Credential, CredentialError, Error, ErrorKind, Fleet, JobList, MachineList,
     PriorityParameters, QuorumParameters, ReadParameters, Recovery, RestoreParameters, ResumeParameters,
@@ -17,7 +18,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -36,9 +36,8 @@ pub struct Client {
     peers: Arc<[String]>,
     connections: Arc<Connections>,
     has_asked_around: Arc<OnceCell<()>>,
-    /// The peer that answered last.
-    favourite: Arc<AtomicUsize>,
-    /// When a job was last acknowledged, or more of a file came. A fleet that is working through a batch is not unavailable.
+    favourite: Arc<Favourite>,
+    /// When a job was last acknowledged, or a file got further. A fleet that is working through a batch is not unavailable.
     progress: watch::Sender<Instant>,
     patience: Duration,
     batch_time: Duration,
@@ -75,7 +74,21 @@ impl Client {
     }
 
     pub async fn ticket(&self) -> Result<String, Error> {
-        self.json::<Ticket>(Call::new(Method::POST, "/v1/tickets".into())).await.map(|reply| reply.ticket)
+        let call = Call::new(Method::POST, "/v1/tickets".into());
+        if let Some(earlier) = self.favourite.look_back(Instant::now()) {
+            tokio::spawn(self.clone().return_to_one_of(earlier, call.clone()));
+        }
+        self.json::<Ticket>(call).await.map(|reply| reply.ticket)
+    }
+
+    /// The first peers of the list are the nearest. One that gives a ticket is well and sees a quorum.
+    async fn return_to_one_of(self, earlier: usize, call: Call) {
+        let (connections, first) = (&*self.connections, Favourite::default());
+        let race =
+            Race { peers: &self.peers[..earlier], connections, favourite: &first, expected: call.expected };
+        if race.round(|peer, pulse| connections.send(peer, &call, pulse), &mut Instant::now()).await.is_ok() {
+            self.favourite.on_return(first.get(), Instant::now());
+        }
     }
 
     /// Returns once the job is acknowledged. It takes a ticket first, unless the parameters have one.
@@ -89,11 +102,25 @@ impl Client {
             self.batch_time + Duration::from_secs_f64(file.0.len() as f64 / SLOWEST_BYTES_PER_SECOND);
         let call =
             Call { body: file.0.clone(), is_packed: true, expected, ..Call::new(Method::POST, target) };
-        let hash = resuming::hash_to_resume(&call.body);
-        let reply = self
-            .insist(&call, |peer, pulse| resuming::upload(&self.connections, (peer, pulse), &call, hash))
-            .await?;
-        from_json(&reply).inspect(|_| _ = self.progress.send_replace(Instant::now()))
+        self.upload(&call, parameters.ticket).await
+    }
+
+    async fn upload(&self, call: &Call, ticket: Option<String>) -> Result<Answer, Error> {
+        let upload = Sending::new(call, &query(&[("ticket", ticket)])?);
+        let send = |peer, pulse| upload.send(&self.connections, (peer, pulse), || self.on_progress());
+        from_json(&self.insist(call, send).await?).inspect(|_| self.on_progress())
+    }
+
+    async fn download(&self, target: String) -> Result<Bytes, Error> {
+        let call = Call { expected: Duration::from_secs(30), ..Call::new(Method::GET, target) };
+        let file = Gathered::default();
+        let fetch = |peer, pulse| file.fetch(&self.connections, (peer, pulse), &call, || self.on_progress());
+        self.insist(&call, fetch).await?;
+        Ok(file.into_bytes())
+    }
+
+    fn on_progress(&self) {
+        self.progress.send_replace(Instant::now());
     }
 
     pub async fn status(&self, job: &str, parameters: &ReadParameters) -> Result<Answer, Error> {
@@ -120,12 +147,7 @@ impl Client {
     }
 
     pub async fn file(&self, job: &str, parameters: &QuorumParameters) -> Result<Bytes, Error> {
-        let target = format!("/v1/jobs/{job}/file?{}", query(parameters)?);
-        let call = Call { expected: Duration::from_secs(30), ..Call::new(Method::GET, target) };
-        let (file, on_progress) = (Gathered::default(), || _ = self.progress.send_replace(Instant::now()));
-        self.insist(&call, |peer, pulse| file.fetch(&self.connections, (peer, pulse), &call, on_progress))
-            .await?;
-        Ok(file.into_bytes())
+        self.download(format!("/v1/jobs/{job}/file?{}", query(parameters)?)).await
     }
 
     /// The answer with its trees as the fleet stores them.
@@ -134,8 +156,7 @@ impl Client {
     }
 
     pub async fn export(&self, job: &str) -> Result<Bytes, Error> {
-        let expected = Duration::from_secs(30);
-        self.fail_over(&Call { expected, ..Call::new(Method::GET, format!("/v1/jobs/{job}/export")) }).await
+        self.download(format!("/v1/jobs/{job}/export")).await
     }
 
     /// Returns once the job is acknowledged. It takes a ticket first, unless the parameters have one.
@@ -146,7 +167,8 @@ impl Client {
         }
         let expected = Duration::from_secs_f64(export.len() as f64 / SLOWEST_BYTES_PER_SECOND);
         let target = format!("/v1/restore?{}", query(&parameters)?);
-        self.json(Call { body: export, expected, ..Call::new(Method::POST, target) }).await
+        self.upload(&Call { body: export, expected, ..Call::new(Method::POST, target) }, parameters.ticket)
+            .await
     }
 
     /// Starts the collection at the peer that answers, or says how it stands there.
@@ -163,7 +185,7 @@ impl Client {
     /// A client that stays with the peer that answered last, and does not wait for it to come back.
     #[must_use]
     pub fn last_peer_only(&self) -> Self {
-        let peers = self.peers.get(self.favourite.load(Ordering::Relaxed)).into_iter().cloned().collect();
+        let peers = self.peers.get(self.favourite.get()).into_iter().cloned().collect();
         Self {
             peers,
             connections: self.connections.clone(),
@@ -243,10 +265,10 @@ impl Client {
         self.insist(call, |peer, pulse| self.connections.send(peer, call, pulse)).await
     }
 
-    async fn insist<'a, T, Sending: Future<Output = Result<T, Error>>>(
+    async fn insist<'a, T, Outcome: Future<Output = Result<T, Error>>>(
         &'a self,
         call: &Call,
-        send: impl Fn(&'a str, Pulse) -> Sending,
+        send: impl Fn(&'a str, Pulse) -> Outcome,
     ) -> Result<T, Error> {
         self.has_asked_around.get_or_init(|| self.ask_around()).await;
         let Self { peers, connections, favourite, .. } = self;

@@ -2,7 +2,8 @@
 
 use crate::distrust::Distrust;
 use crate::pulse::{Latest, Pulse, Stage};
-use crate::{Credential, CredentialError, Error, ErrorKind, REVOKED_MACHINES, SERVER_NAME, Subject};
+use crate::uplink::Uplinks;
+use crate::{Credential, CredentialError, Error, ErrorKind, REVOKED_MACHINES, SERVER_NAME, Subject, lock};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -10,7 +11,7 @@ use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Limited, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, HOST, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, ETAG, HOST, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::pem::PemObject;
@@ -19,11 +20,9 @@ use socket2::{SockRef, TcpKeepalive};
 use std::collections::HashSet;
 use std::convert::Infallible;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
@@ -34,8 +33,6 @@ const CONNECT_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// Linux waits for the interval, 75 s by default, even after a question that was answered.
 const ASK_IF_OPEN_EVERY: Duration = Duration::from_secs(5);
 
-/// One keeps the line full while the other waits for its acknowledgement.
-const UPLOADS_ON_A_SLOW_LINE: usize = 2;
 /// The first to take their turns may stall too, while the line drains of the others.
 const RETRIES_ON_A_SLOW_LINE: usize = 3;
 /// A peer waits ten seconds for a request, of which a kept connection may have spent `KEEP_IDLE`.
@@ -79,6 +76,8 @@ pub struct Reply {
     is_reusable: bool,
     /// It has only the range that was asked for.
     pub is_partial: bool,
+    /// Of the whole, if that may differ from one request to the next.
+    pub tag: Option<String>,
 }
 
 impl Reply {
@@ -93,9 +92,7 @@ pub struct Connections {
     /// All calls share these, or the probes of a batch would fill a slow line.
     pub answered: Latest,
     pub probed: Latest,
-    /// A peer has ended an upload as too slow. From then on they take turns at the `uplink`.
-    is_line_slow: AtomicBool,
-    uplink: Semaphore,
+    uplinks: Uplinks,
     tls: TlsConnector,
     authorization: HeaderValue,
     distrust: Mutex<Distrust>,
@@ -120,12 +117,10 @@ impl Connections {
             HeaderValue::try_from(format!("Bearer {}", credential.token)).map_err(|_| damaged("token"))?;
         authorization.set_sensitive(true);
         let distrust = Distrust::new(credential, notes).into();
-        let (is_line_slow, uplink) = (AtomicBool::new(false), Semaphore::new(UPLOADS_ON_A_SLOW_LINE));
         Ok(Self {
             answered: Latest::default(),
             probed: Latest::default(),
-            is_line_slow,
-            uplink,
+            uplinks: Uplinks::default(),
             tls,
             authorization,
             distrust,
@@ -141,21 +136,22 @@ impl Connections {
         }
         let mut retries = 0..RETRIES_ON_A_SLOW_LINE;
         loop {
-            let mut _turn = None;
-            if self.is_line_slow.load(Ordering::Relaxed) {
-                pulse.beat(Stage::Queued);
-                _turn = Some(self.uplink.acquire().await);
-                pulse.beat(Stage::Asking);
-            }
+            pulse.beat(Stage::Queued);
+            let turn = self.uplinks.turn(peer).await;
+            pulse.beat(Stage::Asking);
             let (began, outcome) = (Instant::now(), send().await);
             // A peer that hangs up on unread bytes resets the connection, and its reason may be lost with that.
             let broke_off = pulse.stage().0 == Stage::Asking && began.elapsed() > LEAST_TIME_TO_STALL;
             let has_stalled =
                 outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::TooSlow || broke_off);
+            if has_stalled {
+                self.uplinks.on_stall(peer, turn);
+            } else if outcome.is_ok() {
+                turn.on_success(call.body.len(), began.elapsed());
+            }
             if !has_stalled || retries.next().is_none() {
                 return outcome;
             }
-            self.is_line_slow.store(true, Ordering::Relaxed);
         }
     }
 
@@ -186,8 +182,14 @@ impl Connections {
         // A new connection to the same address may reach a peer that is not cut off.
         let is_reusable = head.status != StatusCode::SERVICE_UNAVAILABLE
             && (head.status.is_success() || call.body.is_empty());
-        let reply =
-            Reply { body, connection, is_reusable, is_partial: head.status == StatusCode::PARTIAL_CONTENT };
+        let tag = head.headers.get(ETAG).and_then(|tag| Some(tag.to_str().ok()?.to_owned()));
+        let reply = Reply {
+            body,
+            connection,
+            is_reusable,
+            tag,
+            is_partial: head.status == StatusCode::PARTIAL_CONTENT,
+        };
         if head.status.is_success() {
             self.answered.note(peer);
             return Ok(reply);
@@ -284,10 +286,6 @@ fn in_pieces(mut body: Bytes, pulse: Pulse) -> BoxBody<Bytes, Infallible> {
         Ok(Frame::data(body.split_to(body.len().min(PIECE_BYTES))))
     });
     BoxBody::new(StreamBody::new(futures_util::stream::iter(pieces)))
-}
-
-fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
-    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// For every TLS and QUIC connection of a fleet.

@@ -12,6 +12,7 @@ mod decimal;
 mod distrust;
 mod error;
 mod export;
+mod favourite;
 mod fleet;
 mod pulse;
 mod question;
@@ -20,6 +21,7 @@ mod request;
 mod resuming;
 mod revocation;
 mod serial;
+mod uplink;
 mod upload;
 
 pub use access::{REVOKED_MACHINES, Revoked, RevokedMachines, Role};
@@ -43,6 +45,10 @@ pub use request::{
 pub use revocation::{Ended, Holder, Kind, Subject, Verifier};
 pub use serial::Serial;
 pub use upload::{MAX_FILE_BYTES, Received, UPLOAD_HASH, UPLOAD_OFFSET, Upload};
+
+fn lock<T>(shared: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    shared.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
 
 #[test]
 fn imports_go_one_way() {

@@ -1,13 +1,13 @@
 //! One round of a request: which peers are asked, and when one is given up on.
 
 use crate::connection::{Call, Connections};
+use crate::favourite::Favourite;
 use crate::pulse::{Pulse, Stage};
 use crate::{Error, ErrorKind};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,7 +30,7 @@ pub const STALLED_REPLY: Duration = Duration::from_secs(30);
 pub struct Race<'a> {
     pub peers: &'a [String],
     pub connections: &'a Connections,
-    pub favourite: &'a AtomicUsize,
+    pub favourite: &'a Favourite,
     pub expected: Duration,
 }
 
@@ -42,7 +42,7 @@ impl<'a> Race<'a> {
         send: impl Fn(&'a str, Pulse) -> Sending,
         moved: &mut Instant,
     ) -> Result<T, Error> {
-        let (first, all) = (self.favourite.load(Ordering::Relaxed), self.peers.len());
+        let (first, all) = (self.favourite.get(), self.peers.len());
         let (mut racing, mut pulses, mut failures) = (FuturesUnordered::new(), BTreeMap::new(), Vec::new());
         let (mut asked, mut is_due) = (0, all > 0);
         loop {
@@ -66,7 +66,7 @@ impl<'a> Race<'a> {
             match outcome {
                 Err(error) if is_one_peers_fault(error.kind) => failures.push((&*self.peers[index], error)),
                 outcome => {
-                    self.favourite.store(index, Ordering::Relaxed);
+                    self.favourite.on_answer(first, index, Instant::now());
                     return outcome;
                 }
             }

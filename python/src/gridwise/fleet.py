@@ -3,9 +3,11 @@
 import json
 import os
 import sys
+import threading
 import time
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from concurrent import futures
 from pathlib import Path
 from urllib.parse import quote, urlencode
 
@@ -76,7 +78,9 @@ class Fleet:
 
     def submit(self, instance: bytes, name: str, options: Mapping[str, float | str]) -> Answer:
         """Submits a SteinLib file."""
-        ticket = json.loads(self._ask("POST", "/v1/tickets", self._patience))["ticket"]
+        call = Call("POST", "/v1/tickets")
+        self._peers.look_back(call)
+        ticket = json.loads(self._peers.ask(call, self._patience))["ticket"]
         target = "/v1/jobs?" + urlencode({"ticket": ticket, "name": name, **options})
         seconds = len(instance) / SLOWEST_BYTES_PER_SECOND + min(len(instance), BUFFERED_BYTES) / SLOWEST_LINE_BYTES_PER_SECOND
         return parse_answer(self._ask("POST", target, self._patience, seconds, instance))
@@ -86,7 +90,7 @@ class Fleet:
 
     def as_submitted(self, job: str, instance: Written) -> Written:
         """The instance, in the unit of a job that must be about it."""
-        file = self._ask("GET", f"{_route(job)}/file", self._patience)
+        file = self._peers.download(f"{_route(job)}/file", self._patience)
         file = file.partition(b"END\n")[2] if file.startswith(b"SECTION Start") else file
         if file == instance.file:
             return instance
@@ -106,6 +110,38 @@ class Fleet:
             self._ask("POST", f"{_route(job)}/cancel?edges=false", min(self._patience, ABANDON_SECONDS))
         except GridwiseError as error:
             warnings.warn(f"job {job} may go on, since it could not be cancelled: {error}", stacklevel=3)
+
+    def begin_or_abandon(self, begin: Callable[[], Answer], name: str) -> Answer:
+        """A request that Ctrl-C cut off could still make a job. So it runs to its end, and its job is then cancelled."""
+        reply: futures.Future[Answer] = futures.Future()
+
+        def ask() -> None:
+            try:
+                reply.set_result(begin())
+            except Exception as failure:  # noqa: BLE001 - The caller's thread raises it.
+                reply.set_exception(failure)
+
+        def cancel() -> None:
+            try:
+                self.abandon(reply.result()["job"])
+            except Unavailable as error:
+                warnings.warn(f"a job named {name!r} may have been made, and may go on: {error}", stacklevel=1)
+            except GridwiseError:
+                pass
+
+        try:
+            threading.Thread(target=ask, daemon=True).start()
+            # Windows takes no Ctrl-C during an endless wait.
+            while not futures.wait([reply], POLL_SECONDS).done:
+                pass
+        except KeyboardInterrupt:
+            cancelling = threading.Thread(target=cancel, daemon=True)
+            cancelling.start()
+            cancelling.join(2 * ABANDON_SECONDS)
+            if cancelling.is_alive():
+                warnings.warn(f"a job named {name!r} may go on, if this process ends before the fleet replies", stacklevel=3)
+            raise
+        return reply.result()
 
     def follow(self, answer: Answer, watcher: Watcher, certificate: Certificate | None) -> Answer:
         """Waits for the job to end."""

@@ -37,6 +37,8 @@ class Call:
     # How long a healthy peer may wait before it replies.
     seconds: float = 0
     body: bytes = b""
+    # Asks for the rest of a download.
+    first_byte: int = 0
 
 
 def _keep_asking_if_open(line: socket.socket) -> None:
@@ -65,9 +67,10 @@ class Line:
         connection.sock = cast(Any, self)
         self.moved, self._longest = time.monotonic(), call.seconds + self._time_to_work
         self._time_to_work = FOLLOW_UP_SECONDS
+        rest = {"Range": f"bytes={call.first_byte}-"} if call.first_byte else {}
         # A peer that refuses a file hangs up in the middle of it, and its reason can still be read.
         with contextlib.suppress(ConnectionError, ssl.SSLError):
-            connection.request(call.method, call.target, call.body, dict(headers))
+            connection.request(call.method, call.target, call.body, {**headers, **rest})
         response = http.client.HTTPResponse(cast(Any, self), method=call.method)
         response.begin()
         self._longest = STALLED_REPLY_SECONDS

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import http.client
 import json
+import math
 import queue
 import socket
 import ssl
@@ -22,6 +23,8 @@ Address = tuple[str, int]
 Result = TypeVar("Result")
 
 BETWEEN_ROUNDS_SECONDS = 0.2
+# The peers before the favourite are tried this often. That doubles while one comes back only to fail again.
+LOOK_BACK_SECONDS, LONGEST_LOOK_BACK_SECONDS = 3.0, 60.0
 # So many peers are asked which machines are revoked, for so long at most, before any is shown the token.
 WITNESSES = 5
 WITNESS_SECONDS = 0.5
@@ -51,7 +54,8 @@ class Reply:
         learn(self._response.getheader(REVOKED_MACHINES))
         # On the same connection, and so of the same peer.
         self.ask_next: Callable[[Call], Reply] = lambda then: Reply(line, then, headers, learn)
-        if self._response.status != http.HTTPStatus.OK:
+        self.is_partial = self._response.status == http.HTTPStatus.PARTIAL_CONTENT
+        if self._response.status != http.HTTPStatus.OK and not self.is_partial:
             raise self._refusal()
 
     def read(self) -> bytes:
@@ -118,6 +122,7 @@ class Peers:
         self._tls.load_verify_locations(cadata=credential["authority"])
         self._peers = [_address(peer) for peer in peers]
         self._favourite = 0
+        self._pause, self._looked, self._returned = LOOK_BACK_SECONDS, 0.0, -math.inf
         self._distrust = Distrust(credential)
         self._has_asked_around = len(self._peers) < 2
         # What each peer announced when its list of revoked machines was fetched.
@@ -126,17 +131,64 @@ class Peers:
     def ask(self, call: Call, patience: float) -> bytes:
         return self.converse(call, patience, Reply.read)
 
+    def download(self, target: str, patience: float) -> bytes:
+        """Of bytes that are the same at every peer. It goes on where it broke off, for as long as more comes."""
+        file, most = bytearray(), 0
+
+        def go_on(reply: Reply) -> bool:
+            """Says whether all has come."""
+            nonlocal most
+            if not reply.is_partial:
+                file.clear()
+            try:
+                for piece in reply.pieces():
+                    file.extend(piece)
+            except Unavailable:
+                if len(file) <= most:
+                    raise
+                most = len(file)
+                return False
+            return True
+
+        while not self.converse(Call("GET", target, first_byte=len(file)), patience, go_on):
+            pass
+        return bytes(file)
+
+    def look_back(self, call: Call) -> None:
+        """The first peers of the list are the nearest. One that answers the call becomes the favourite again."""
+
+        def look() -> None:
+            with contextlib.suppress(GridwiseError):
+                index = self._round(call, Reply.read, range(self._favourite))[1]
+                if index < self._favourite:
+                    self._favourite, self._returned = index, time.monotonic()
+
+        if self._favourite and time.monotonic() >= self._looked + self._pause:
+            self._looked = time.monotonic()
+            threading.Thread(target=look, daemon=True).start()
+
+    def _move_to(self, index: int) -> None:
+        is_relapse = time.monotonic() < self._returned + LONGEST_LOOK_BACK_SECONDS
+        self._pause = min(2 * self._pause, LONGEST_LOOK_BACK_SECONDS) if is_relapse else LOOK_BACK_SECONDS
+        self._favourite, self._looked, self._returned = index, time.monotonic(), -math.inf
+
     def converse(self, call: Call, patience: float, go_on: Callable[[Reply], Result]) -> Result:
         """If `go_on` finds its peer unavailable, it begins again with the next. Patience runs from the first failed round."""
         self._ask_around()
         deadline, failures = None, 0
         while True:
+            first = self._favourite
             try:
-                return self._round(call, go_on)
+                result, index = self._round(call, go_on, [*range(first, len(self._peers)), *range(first)])
             except Unavailable:
                 deadline = deadline or time.monotonic() + patience
                 if time.monotonic() >= deadline:
                     raise
+            else:
+                # A request that began before the last move says nothing new.
+                if self._favourite == first != index:
+                    self._move_to(index)
+                return result
             time.sleep(BETWEEN_ROUNDS_SECONDS)
             if (failures := failures + 1) % 2 == 0:
                 self._skip_a_turn()
@@ -146,23 +198,23 @@ class Peers:
         with contextlib.suppress(OSError):
             socket.create_connection(self._peers[self._favourite], WITNESS_SECONDS).close()
 
-    def _round(self, call: Call, go_on: Callable[[Reply], Result]) -> Result:
+    def _round(self, call: Call, go_on: Callable[[Reply], Result], order: Sequence[int]) -> tuple[Result, int]:
         """A peer that is alive but quiet is raced, ever more seldom. With one address, that is a new connection to it."""
         outcomes: queue.SimpleQueue[tuple[_Attempt, Reply | Exception]] = queue.SimpleQueue()
         racing: list[_Attempt] = []
         failures: dict[int, Exception] = {}
-        first, count, late, is_due = self._favourite, 0, call.seconds + SILENCE_SECONDS, True
+        count, late, is_due = 0, call.seconds + SILENCE_SECONDS, bool(order)
         with contextlib.ExitStack() as attempts:
             while is_due or racing:
                 if is_due:
-                    racing.append(self._start((first + count) % len(self._peers), call, outcomes))
+                    racing.append(self._start(order[count % len(order)], call, outcomes))
                     attempts.callback(racing[-1].abandon)
                     count += 1
                 try:
                     attempt, outcome = outcomes.get(timeout=BETWEEN_ROUNDS_SECONDS)
                 except queue.Empty:
                     is_due = all(each.quiet() > late for each in racing)
-                    late *= 1 + (is_due and count >= len(self._peers))
+                    late *= 1 + (is_due and count >= len(order))
                     continue
                 racing.remove(attempt)
                 try:
@@ -170,10 +222,9 @@ class Peers:
                         raise outcome
                     result = go_on(outcome)
                 except (Unavailable, _WrongToken) as failure:
-                    failures[attempt.index], is_due = failure, count < len(self._peers)
+                    failures[attempt.index], is_due = failure, count < len(order)
                 else:
-                    self._favourite = attempt.index
-                    return result
+                    return result, attempt.index
         is_refused = all(isinstance(failure, _WrongToken) for failure in failures.values())
         said = "; ".join("{}:{}: {}".format(*self._peers[index], failure) for index, failure in failures.items())
         raise (GridwiseError if is_refused else Unavailable)(said)

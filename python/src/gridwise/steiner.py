@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -85,9 +86,10 @@ def solve(
         if not isinstance(on, Fleet):
             return written.in_own_numbers((on or Local()).run(head + written.file, written.name, options, progress, files))
         if resume is None:
-            first = on.submit(head + written.file, written.name, {**options, **({"assurance": "certify"} if files else {})})
+            begin = partial(on.submit, head + written.file, written.name, {**options, **({"assurance": "certify"} if files else {})})
         else:
-            first = on.resume(resume, {key: options[key] for key in options.keys() & {"time_limit", "gap"}})
+            begin = partial(on.resume, resume, {key: options[key] for key in options.keys() & {"time_limit", "gap"}})
+        first = on.begin_or_abandon(begin, written.name)
         try:
             return written.in_own_numbers(on.follow(first, progress, files))
         except KeyboardInterrupt:

@@ -5,7 +5,7 @@ use crate::solve::PATH_OF_THREE;
 use std::io::{Read, copy};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::channel;
 
 /// With so many comments in front, which pack to a few bytes each.
@@ -79,7 +79,40 @@ fn a_large_file_goes_up_and_comes_down_over_a_line_that_never_lasts_for_half_of_
     let client = api::Client::new(&credential, vec![line], None).unwrap();
     let quorum = api::QuorumParameters { without_quorum: None };
     let download = client.file(answer["job"].as_str().unwrap(), &quorum);
-    assert!(tokio::runtime::Runtime::new().unwrap().block_on(download).unwrap() == file.as_bytes());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    assert!(runtime.block_on(download).unwrap() == file.as_bytes());
+
+    let export = runtime.block_on(client.export(answer["job"].as_str().unwrap())).unwrap();
+    assert!(export.len() > 8 << 20 && api::Export::unpack(&export).unwrap().1);
+    let parameters = api::RestoreParameters { ticket: None, trust: None };
+    assert!(runtime.block_on(client.restore(&parameters, export)).unwrap().restored.is_some());
+}
+
+#[test]
+fn a_client_returns_to_its_first_peer_once_that_is_back() {
+    let (fleet, relay) = (Fleet::of("ab"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (peers, first) = (vec![relay.local_addr().unwrap().to_string(), fleet.api(1)], fleet.api(0));
+    let is_up = Arc::new(AtomicBool::new(false));
+    let lets_through = is_up.clone();
+    std::thread::spawn(move || {
+        for client in relay.incoming().flatten().filter(|_| lets_through.load(Relaxed)) {
+            let ends = [client, TcpStream::connect(&first).unwrap()].map(Arc::new);
+            for [from, to] in [ends.clone(), [ends[1].clone(), ends[0].clone()]] {
+                std::thread::spawn(move || copy(&mut &*from, &mut &*to));
+            }
+        }
+    });
+    fleet.await_founding();
+    let credential = api::Credential::read(&fleet.desk.path("client.toml")).unwrap();
+    let client = api::Client::new(&credential, peers, None).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let asked_site = || {
+        runtime.block_on(client.ticket()).unwrap();
+        runtime.block_on(client.fleet()).unwrap().site
+    };
+    assert_eq!(asked_site(), "b");
+    is_up.store(true, Relaxed);
+    eventually("the return", || asked_site() == "a");
 }
 
 #[test]
@@ -102,6 +135,28 @@ fn the_rest_of_an_upload_is_refused_without_its_beginning_or_after_another() {
     drop(hanging);
     let (status, text) = reply(post(0, b"0123456789"));
     assert!(status == 400 && text.contains("not add up"), "{text}");
+}
+
+#[test]
+fn submissions_of_one_body_leave_each_others_uploads_alone() {
+    let fleet = Fleet::of("a");
+    fleet.await_founding();
+    let (hash, token) = (blake3::hash(PATH_OF_THREE.as_bytes()), fleet.token());
+    let ask = |line: &str| serde_json::from_str::<serde_json::Value>(&fleet.http(0, line, b"").1).unwrap();
+    let [first, second] = [0; 2].map(|_| ask("POST /v1/tickets")["ticket"].as_str().unwrap().to_owned());
+    let post = |ticket: &str, body: &str| {
+        let length = PATH_OF_THREE.len();
+        let headers =
+            format!("Authorization: Bearer {token}\r\ngridwise-upload: {hash}\r\nContent-Length: {length}");
+        request(&fleet.api(0), &format!("POST /v1/jobs?ticket={ticket}"), &headers, body.as_bytes())
+    };
+    let has = |ticket: &str| ask(&format!("GET /v1/uploads/{hash}?ticket={ticket}"))["bytes"].clone();
+    let mut slow = post(&first, &PATH_OF_THREE[..4]);
+    eventually("the beginning", || has(&first) == 4);
+    assert_eq!(has(&second), 0);
+    assert_eq!(reply(post(&second, PATH_OF_THREE)).0, 200);
+    std::io::Write::write_all(&mut slow, &PATH_OF_THREE.as_bytes()[4..]).unwrap();
+    assert_eq!(reply(slow).0, 200);
 }
 
 #[test]

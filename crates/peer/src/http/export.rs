@@ -7,18 +7,21 @@ use super::answer::{describe, describe_in_turn, packed_file, view};
 use super::audit::Entry;
 use super::descent::Descent;
 use super::extract::{JobPath, Parameters};
-use super::receiving::receive;
+use super::ranges::from_range;
+use super::receiving::receive_rest;
 use super::refusal::{Outcome, bad_input};
 use super::settings::settings;
 use super::state::Shared;
 use super::submit::Draft;
-use super::ticket;
+use super::{partials, ticket};
 use crate::access::{User, check_name};
 use crate::library::Library;
 use crate::loader::{JobSettings, Loaded};
 use crate::memory::Room;
 use api::{Answer, Assurance, Edges, ErrorKind, Export, Origin, RestoreParameters, Upload, job_name};
 use axum::body::Body;
+use axum::http::HeaderMap;
+use axum::response::Response;
 use axum::{Extension, Json};
 use protocol::{Bytes, JobOptions, Outcome as Ending, Request, Spec, Status};
 use serde::{Deserialize, Serialize};
@@ -48,7 +51,7 @@ struct Record {
     get, path = "/v1/jobs/{job}/export", params(("job" = String, Path)),
     responses((status = 200, body = String, content_type = "application/x-tar"), (status = "default", body = api::Error)),
 )]
-pub async fn export(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
+pub async fn export(state: Shared, JobPath(job): JobPath, headers: HeaderMap) -> Outcome<Response> {
     let view = view(&state, Request::Status { job, seen: None }).await?;
     if matches!(view.status, Status::Queued | Status::Running | Status::Forgotten) {
         return Err(ErrorKind::Refused.because("the job is still running, or is forgotten").into());
@@ -77,7 +80,8 @@ pub async fn export(state: Shared, JobPath(job): JobPath) -> Outcome<Vec<u8>> {
         // So that it can be read without Gridwise.
         let file = if Upload::is_zstd(&file) { file } else { library.zstd(&file)?.into() };
         let _room = library.memory().take(file.len() as u64)?;
-        pack(&record, &answer, &file).map_err(|error| ErrorKind::Unavailable.because(error))
+        let export = pack(&record, &answer, &file).map_err(|error| ErrorKind::Unavailable.because(error))?;
+        Ok(from_range(&headers, Some(blake3::hash(&export)), export.into()))
     };
     state.offload(pack).await
 }
@@ -150,10 +154,12 @@ pub async fn restore(
     Extension(user): Extension<User>,
     Extension(entry): Extension<Arc<Entry>>,
     Parameters(parameters): Parameters<RestoreParameters>,
+    headers: HeaderMap,
     body: Body,
 ) -> Outcome<Json<Answer>> {
     let ticket = parameters.ticket.as_deref().map(|text| ticket::redeem(&state, text)).transpose()?;
-    let (body, copy, turn) = receive(&state, body).await?;
+    let (body, copy, turn) =
+        receive_rest(&state, partials::named(&headers, parameters.ticket.as_deref())?, body).await?;
     let library = state.library.clone();
     let (Record { format, job, name, priority, settings, outcome }, answer, file, mut room) =
         state.offload(move || unpack(&body, &library)).await?;

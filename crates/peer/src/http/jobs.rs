@@ -4,6 +4,7 @@ use super::answer::{describe, forgotten, options, packed, packed_file, view};
 use super::audit::Entry;
 use super::extract::{JobPath, Parameters};
 use super::gate::require_owner;
+use super::ranges::from_range;
 use super::refusal::{Outcome, Refusal, bad_input};
 use super::settings::settings;
 use super::state::{Shared, State};
@@ -12,11 +13,9 @@ use crate::loader::JobSettings;
 use api::{
     Answer, Edges, ErrorKind, JobList, ListParameters, PriorityParameters, QuorumParameters, ReadParameters,
 };
-use axum::http::header::{CONTENT_RANGE, RANGE};
-use axum::http::{HeaderMap, StatusCode};
-use axum::response::{IntoResponse, Response};
+use axum::http::HeaderMap;
+use axum::response::Response;
 use axum::{Extension, Json};
-use bytes::Bytes;
 use protocol::{JobId, JobView, Reply, Request, Status};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -257,18 +256,5 @@ pub async fn file(
     let _turn = state.queues.for_the_file(&view.options).await;
     let packed = packed_file(&state, job).await?;
     let library = state.library.clone();
-    Ok(from_range(&headers, state.offload(move || library.unpack(&packed)).await?.into()))
-}
-
-/// It heeds only a range that runs to the end, as one does that carries a download on.
-fn from_range(headers: &HeaderMap, file: Bytes) -> Response {
-    let first = |range: &str| range.strip_prefix("bytes=")?.strip_suffix('-')?.parse::<usize>().ok();
-    match headers.get(RANGE).and_then(|range| first(range.to_str().ok()?)).filter(|&first| first < file.len())
-    {
-        Some(first) => {
-            let range = format!("bytes {first}-{}/{}", file.len() - 1, file.len());
-            (StatusCode::PARTIAL_CONTENT, [(CONTENT_RANGE, range)], file.slice(first..)).into_response()
-        }
-        None => file.into_response(),
-    }
+    Ok(from_range(&headers, None, state.offload(move || library.unpack(&packed)).await?.into()))
 }

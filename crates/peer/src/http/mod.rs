@@ -29,6 +29,7 @@ mod peers;
 mod places;
 mod priced;
 mod queues;
+mod ranges;
 mod receiving;
 mod refusal;
 mod releases;

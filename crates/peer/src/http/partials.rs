@@ -15,7 +15,24 @@ use std::time::Duration;
 /// Long enough for a line to come back, or for a user to run the command again.
 const KEPT: Duration = Duration::from_secs(300);
 
-type Key = (Option<Serial>, blake3::Hash);
+/// Submissions of one body at the same time differ in their tickets.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Key {
+    credential: Option<Serial>,
+    body: blake3::Hash,
+    ticket: Option<blake3::Hash>,
+}
+
+impl Key {
+    pub fn new(body: blake3::Hash, ticket: Option<&str>) -> Self {
+        Self { credential: credential(), body, ticket: ticket.map(|text| blake3::hash(text.as_bytes())) }
+    }
+
+    fn has_body_of(&self, other: &Self) -> bool {
+        (self.credential, self.body) == (other.credential, other.body)
+    }
+}
+
 type All = Arc<Mutex<HashMap<Key, Partial>>>;
 
 #[derive(Default)]
@@ -39,38 +56,50 @@ pub struct Sink {
     pub room: Room,
 }
 
-/// The hash of the whole body, and where in it this request begins.
-pub fn named(headers: &HeaderMap) -> Outcome<Option<(blake3::Hash, usize)>> {
+/// With where in the whole body this request begins.
+pub fn named(headers: &HeaderMap, ticket: Option<&str>) -> Outcome<Option<(Key, usize)>> {
     let text = |name| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
     let offset = text(UPLOAD_OFFSET).map(|text| text.parse()).transpose();
     let offset = offset.map_err(|_| bad_input(format!("{UPLOAD_OFFSET} must be a number of bytes")))?;
     match text(UPLOAD_HASH).map(|text| text.parse()) {
         None if offset.is_none() => Ok(None),
-        Some(Ok(hash)) => Ok(Some((hash, offset.unwrap_or(0)))),
+        Some(Ok(hash)) => Ok(Some((Key::new(hash, ticket), offset.unwrap_or(0)))),
         _ => Err(bad_input(format!("{UPLOAD_HASH} must be the whole body's BLAKE3 hash, in hex"))),
     }
 }
 
 impl Partials {
     /// Those that nobody is sending may hold `most_kept` bytes in all. One that is not `named` is not kept.
-    pub fn open(&self, named: Option<(blake3::Hash, usize)>, room: Room, most_kept: u64) -> Outcome<Sink> {
+    pub fn open(&self, named: Option<(Key, usize)>, room: Room, most_kept: u64) -> Outcome<Sink> {
         let (all, most_kept) = if named.is_some() { (self.0.clone(), most_kept) } else { Default::default() };
-        let (hash, offset) = named.unwrap_or(([0; 32].into(), 0));
-        let (key, turn) = ((credential(), hash), Arc::new(()));
+        let (key, offset) = named.unwrap_or((Key::new([0; 32].into(), None), 0));
+        let turn = Arc::new(());
         {
             let mut all = lock(&all);
-            if all.get(&key).map_or(0, |it| it.bytes.len()) < offset {
+            // Its own, or else an idle one. Another that is being sent is taken only by a client that counts on it.
+            let may_take = |&(other, it): &(&Key, &Partial)| {
+                other.has_body_of(&key) && it.bytes.len() >= offset && (offset > 0 || *other == key)
+            };
+            let best =
+                all.iter().filter(may_take).max_by_key(|(other, it)| (**other == key, it.room.is_some()));
+            let earlier = best.map(|(&other, _)| other).and_then(|other| all.remove(&other));
+            if earlier.is_none() && offset > 0 {
                 return Err(ErrorKind::Unavailable.because("this peer lacks the upload's beginning").into());
             }
-            let mut bytes = all.remove(&key).map(|it| it.bytes).unwrap_or_default();
+            let mut bytes = earlier.map(|it| it.bytes).unwrap_or_default();
             bytes.truncate(offset);
             all.insert(key, Partial { bytes, turn: turn.clone(), room: None });
         }
         Ok(Sink { all, key, turn, must_match: named.is_some(), most_kept, room })
     }
 
-    pub fn received(&self, hash: blake3::Hash) -> usize {
-        lock(&self.0).get(&(credential(), hash)).map_or(0, |partial| partial.bytes.len())
+    /// A client that names its ticket is not told of what is being sent under another.
+    pub fn received(&self, key: Key) -> usize {
+        let all = lock(&self.0);
+        let is_free = |it: &Partial| it.room.is_some() || key.ticket.is_none();
+        let usable =
+            all.iter().filter(|&(other, it)| other.has_body_of(&key) && (*other == key || is_free(it)));
+        usable.map(|(_, it)| it.bytes.len()).max().unwrap_or(0)
     }
 
     pub fn drop_idle(&self) {
@@ -97,7 +126,10 @@ impl Sink {
 
     /// The whole body, with the hash that it must have, if it was named. Nothing is kept.
     pub fn take(&self) -> Outcome<(Vec<u8>, Option<blake3::Hash>)> {
-        Ok((self.with(|partial| std::mem::take(&mut partial.bytes))?, self.must_match.then_some(self.key.1)))
+        Ok((
+            self.with(|partial| std::mem::take(&mut partial.bytes))?,
+            self.must_match.then_some(self.key.body),
+        ))
     }
 }
 

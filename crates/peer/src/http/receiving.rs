@@ -1,5 +1,7 @@
 //! A request's body, and the memory for it.
 
+use super::extract::Parameters;
+use super::partials::Key;
 use super::refusal::{Outcome, bad_input};
 use super::state::{Shared, State};
 use crate::host::Question;
@@ -18,13 +20,26 @@ use tokio::time::{Instant, timeout_at};
 const STALL: Duration = Duration::from_secs(10);
 const LEAST_BYTES_PER_SECOND: f64 = 10_000.0;
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UploadParameters {
+    /// Leaves out what is being sent under another ticket.
+    ticket: Option<String>,
+}
+
 /// How much of an upload this peer has
 #[utoipa::path(
-    get, path = "/v1/uploads/{hash}", params(("hash" = String, Path)),
+    get, path = "/v1/uploads/{hash}", params(("hash" = String, Path), UploadParameters),
     responses((status = 200, body = Received), (status = "default", body = api::Error)),
 )]
-pub async fn received(state: Shared, Path(hash): Path<String>) -> Outcome<Json<Received>> {
-    Ok(Json(Received { bytes: state.uploads.partials.received(hash.parse().map_err(bad_input)?) }))
+pub async fn received(
+    state: Shared,
+    Path(hash): Path<String>,
+    Parameters(parameters): Parameters<UploadParameters>,
+) -> Outcome<Json<Received>> {
+    let key = Key::new(hash.parse().map_err(bad_input)?, parameters.ticket.as_deref());
+    Ok(Json(Received { bytes: state.uploads.partials.received(key) }))
 }
 
 pub async fn receive(state: &State, body: Body) -> Outcome<(Vec<u8>, Room, Turn)> {
@@ -35,7 +50,7 @@ pub async fn receive(state: &State, body: Body) -> Outcome<(Vec<u8>, Room, Turn)
 /// upload counts towards its user's share.
 pub async fn receive_rest(
     state: &State,
-    named: Option<(blake3::Hash, usize)>,
+    named: Option<(Key, usize)>,
     mut body: Body,
 ) -> Outcome<(Vec<u8>, Room, Turn)> {
     if body.size_hint().lower() > MAX_FILE_BYTES as u64 {

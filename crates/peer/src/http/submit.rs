@@ -23,7 +23,7 @@ use axum::http::HeaderMap;
 use axum::http::header::CONTENT_ENCODING;
 use axum::{Extension, Json};
 use protocol::{
-    BlobId, Bytes, JobOptions, JobView, MAX_PACKED_BYTES, Needs, Reply, Request, Spec, Status, Ticket,
+    BlobId, Bytes, JobId, JobOptions, JobView, MAX_PACKED_BYTES, Needs, Reply, Request, Spec, Status, Ticket,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -59,7 +59,8 @@ pub async fn submit(
     settings.without.sort();
     settings.without.dedup();
 
-    let (body, mut room, turn) = receive_rest(&state, partials::named(&headers)?, body).await?;
+    let (body, mut room, turn) =
+        receive_rest(&state, partials::named(&headers, parameters.ticket.as_deref())?, body).await?;
     let file = if is_packed {
         state.offload(move || Ok(body.into())).await?
     } else {
@@ -138,12 +139,20 @@ async fn acknowledge(
         if !may_be_copying
             || !matches!(state.ask(Request::ReachQuorum(spec.ticket.clone())).await?, Reply::Quorum)
         {
-            break outcome?;
+            break outcome.map_err(|refusal| naming(spec.id(), refusal))?;
         }
         tokio::time::sleep(BETWEEN_TRIES).await;
     };
     tracing::info!(job = %view.job, name = view.options.name, "job acknowledged");
     answer::describe(state, &view, edges).await
+}
+
+/// The job may be acknowledged after its client has given up.
+fn naming(job: JobId, Refusal(mut error): Refusal) -> Refusal {
+    if error.kind == ErrorKind::Unavailable {
+        error.message += &format!(". If it becomes a job after all, that is {job}");
+    }
+    Refusal(error)
 }
 
 /// A job whose file has loaded.
