@@ -15,6 +15,8 @@ use steiner::graph::Vertex;
 pub struct Relaxation {
     pub node: ExchangeNode,
     cap: Option<Cost>,
+    /// Of its record in a certificate.
+    least_bytes: u64,
     threads: usize,
     text: Text,
     file: Arc<steiner::Instance>,
@@ -65,7 +67,8 @@ impl Relaxation {
         let (instance, options) =
             (Arc::new(areas::Divisible::new(file.clone())), Options { threads, seed, time_limit: None });
         let run = Nested::new(instance, &options, map.is_certifying(), saved)?;
-        Ok(Self { node, cap, threads, text, file, run })
+        let least_bytes = proof::exchanges::least_bytes(&*map.checker()?, &node).map_err(rejected)?;
+        Ok(Self { node, cap, least_bytes, threads, text, file, run })
     }
 
     /// With none it pauses.
@@ -137,10 +140,16 @@ impl Relaxation {
             Some(cap) => ExchangeRecord::CappedNode(self.node.clone(), proof, cap),
             None => ExchangeRecord::Node(self.node.clone(), proof),
         };
-        framed(&Record::Exchanges(record)).map(Some)
+        proof::frame::encode_at_least(&Record::Exchanges(record), self.least_bytes)
+            .map(Some)
+            .map_err(unwritten)
     }
 }
 
 pub fn framed(record: &Record) -> Result<Vec<u8>, Failure> {
-    proof::frame::encode(record).map_err(|error| Failure(format!("cannot write the certificate: {error}")))
+    proof::frame::encode(record).map_err(unwritten)
+}
+
+fn unwritten(error: std::io::Error) -> Failure {
+    Failure(format!("cannot write the certificate: {error}"))
 }

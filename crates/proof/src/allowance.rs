@@ -26,6 +26,17 @@ const BYTES_PER_SIDE: u64 = 128;
 /// The work of dynamic programs for each stored byte. A unit takes about a nanosecond.
 const WORK_PER_BYTE: u64 = 1 << 14;
 
+/// A node of exchanges may copy its graph so often, or up to so many vertices and edges,
+const FREE_COPIES: u64 = 4;
+const FREE_SIZE: u64 = 1 << 20;
+/// and pays a stored byte for so many more.
+const SIZE_PER_BYTE: u64 = 64;
+
+/// The least length of a record whose node has so many copies of a graph of this size.
+pub fn for_copies(copies: u64, size: u64) -> u64 {
+    copies.saturating_sub(FREE_COPIES).saturating_mul(size).saturating_sub(FREE_SIZE) / SIZE_PER_BYTE
+}
+
 /// What is left of so many stored bytes after the record's passes.
 pub fn spend(bytes: u64, record: &Record) -> Checked<u64> {
     let left = bytes.checked_sub(for_passes(record));

@@ -100,7 +100,7 @@ fn optimum_with_routes(network: &Arc<Network>, records: &mut Records, threads: u
     };
     let cost = network.cost_of(&edges).map_err(|why| why.at("the claim"))?;
     let network = network.clone();
-    refute_all(records, threads, cost, move |record| {
+    refute_all(records, threads, cost, move |record, _| {
         let Record::Routes(RouteRecord::Nodes { cuts, nodes }) = record else {
             return Err(rejection!("it is out of order"));
         };
@@ -182,12 +182,16 @@ fn proved_with_terms(instance: &Instance, records: &mut Records, threads: usize)
         }
         _ => return Err(rejection!("the claim: the terminals can be joined")),
     };
-    refute_all(records, threads, target, |record| {
+    refute_all(records, threads, target, |record, bytes| {
         let (node, proof, cap) = match record {
             Record::Exchanges(ExchangeRecord::Node(node, proof)) => (node, proof, None),
             Record::Exchanges(ExchangeRecord::CappedNode(node, proof, cap)) => (node, proof, Some(cap)),
             _ => return Err(rejection!("it is out of order")),
         };
+        ensure!(
+            exchanges::least_bytes(instance, &node)? <= bytes,
+            "it holds more layers than {bytes} bytes may"
+        );
         let relaxation = exchanges::Relaxation::new(instance, &node, cap)?;
         Ok(vec![(node.code, relaxation.add_up(optimum_of_text(&relaxation.text, &proof)?))])
     })?;
@@ -199,7 +203,7 @@ fn optimum_with_rings(map: &Trenches, records: &mut Records, threads: usize) -> 
         return Err(rejection!("the claim: the terminals can be joined"));
     };
     let (cost, model) = (map.cost_of(&edges).map_err(|why| why.at("the claim"))?, rings::Model::new(map));
-    refute_all(records, threads, cost, move |record| {
+    refute_all(records, threads, cost, move |record, _| {
         let Record::Rings(RingRecord::Node { code, shift, prices }) = record else {
             return Err(rejection!("it is out of order"));
         };
@@ -217,14 +221,14 @@ fn refute_all(
     records: &mut Records,
     threads: usize,
     target: Cost,
-    bounds: impl Fn(Record) -> Checked<Vec<Bounded>> + Send + Sync,
+    bounds: impl Fn(Record, u64) -> Checked<Vec<Bounded>> + Send + Sync,
 ) -> Checked<Cost> {
     let refuted = Arc::new(Mutex::new(Coverage::default()));
     let shared = refuted.clone();
     let check = Arc::new(move |packed: Vec<u8>| {
         let record = frame::decode(&packed)?;
         allowance::spend(packed.len() as u64, &record)?;
-        for (code, bound) in bounds(record)? {
+        for (code, bound) in bounds(record, packed.len() as u64)? {
             let code = Vec::from_iter(code.into_iter().map(|(vertex, inside)| Literal { vertex, inside }));
             ensure!(bound >= target, "node [{}]: its prices show only {bound}", describe(&code));
             shared.lock().unwrap_or_else(PoisonError::into_inner).insert(code);

@@ -95,6 +95,14 @@ pub fn row(file: &Instance, cover: &CapacityCover) -> Checked<Row> {
     })
 }
 
+/// The least length of this node's record, for the memory that its layers take.
+pub fn least_bytes(file: &Instance, node: &ExchangeNode) -> Checked<u64> {
+    let (sites, terms) = parts(file)?;
+    let of_roots = node.code.iter().filter_map(|own| (own.0 as usize).checked_sub(terms.candidates.len()));
+    let layers = BTreeSet::from_iter(of_roots.map(|own| own / sites.vertex_count)).len() + 1;
+    Ok(crate::allowance::for_copies(layers as u64, (sites.vertex_count + sites.edges.len()) as u64))
+}
+
 /// What a code says.
 #[derive(Default)]
 struct Choices {

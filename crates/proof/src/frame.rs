@@ -21,10 +21,15 @@ const SKIPPABLE_FRAME: u32 = 0x184d_2a50;
 
 /// The record as it stands in a certificate: a length, and that many bytes of Zstandard.
 pub fn encode(record: &Record) -> io::Result<Vec<u8>> {
+    encode_at_least(record, 0)
+}
+
+/// For one that must be so long for what it asks of its file.
+pub fn encode_at_least(record: &Record, bytes: u64) -> io::Result<Vec<u8>> {
     let (plain, items) = items::counting(u64::MAX, || postcard::to_stdvec(record));
     let plain = plain.map_err(io::Error::other)?;
     let for_bytes = (plain.len() as u64).div_ceil(PLAIN_PER_BYTE);
-    let least = for_bytes.max(items.div_ceil(ITEMS_PER_BYTE)).max(allowance::for_passes(record));
+    let least = for_bytes.max(items.div_ceil(ITEMS_PER_BYTE)).max(allowance::for_passes(record)).max(bytes);
     if least.max(plain.len() as u64) > MAX_RECORD_BYTES {
         return Err(io::Error::other("one record of the proof is over 1 GiB"));
     }

@@ -2,8 +2,8 @@
 
 use gridwise_proof::Graph;
 use gridwise_proof::format::{
-    Argument, Case, Cases, Claim, Dual, Ground, Inequality, Literal, Method, Move, Record, Region, Run, Step,
-    Table, Walk,
+    Argument, Case, Cases, Claim, Dual, ExchangeNode, ExchangeRecord, Ground, Inequality, Literal, Method,
+    Move, Record, Region, RingRecord, RingRow, Run, Step, Table, Walk,
 };
 use gridwise_proof::{Checked, Instance, Proved, check, frame};
 use peak_alloc::PeakAlloc;
@@ -279,4 +279,67 @@ fn a_pass_over_a_large_graph_takes_more_bytes_than_one_over_a_small() {
     known::fails("checking-takes-length-times-size", "no fragment refutes", || {
         assert!(fault.contains("passes"), "{fault}");
     });
+}
+
+/// A true plan of a file with a rule, and then one node. Returns why it is refused, and the megabytes that it took.
+fn refusal_of_node(
+    edges: &[(u32, u32)],
+    terminals: &str,
+    rule: &str,
+    [plan, node]: [Record; 2],
+) -> (String, usize) {
+    let _alone = ALONE.lock();
+    let lines = String::from_iter(edges.iter().map(|(from, to)| format!("E {} {} 1\n", from + 1, to + 1)));
+    let (vertices, count) =
+        (edges.iter().map(|own| own.1 + 1).max().unwrap(), terminals.matches("T ").count());
+    let text = format!(
+        "SECTION Graph\nNodes {vertices}\nEdges {}\n{lines}END\nSECTION Terminals\nTerminals {count}\n{terminals}END\n{rule}END\nEOF\n",
+        edges.len()
+    );
+    let instance = Instance::parse(text.as_bytes()).unwrap();
+    let claim = Record::Claim(Claim { file_hash: instance.hash(), tree: None, targets: Vec::new() });
+    let certificate =
+        [frame::MAGIC.to_vec(), [claim, plan, node].map(|own| frame::encode(&own).unwrap()).concat()]
+            .concat();
+    HEAP.reset_peak_usage();
+    let before = HEAP.current_usage();
+    let verdict = check(&instance, &mut &certificate[..], 1);
+    (verdict.unwrap_err().0, (HEAP.peak_usage() - before) >> 20)
+}
+
+#[test]
+fn a_rings_rows_are_not_held_all_at_once() {
+    const DROPS: u32 = 2000;
+    let edges =
+        Vec::from_iter([(0, 1), (0, 1), (1, 2)].into_iter().chain((3..3 + DROPS).map(|site| (2, site))));
+    let sites = || 4..4 + DROPS;
+    let terminals = String::from_iter(sites().map(|site| format!("T {site}\n"))) + "T 2\nRootP 1\n";
+    let groups = String::from_iter(sites().map(|site| format!("G {site}\n")));
+    let rule = format!("SECTION Groups\nGroups {DROPS}\n{groups}END\nSECTION Protection\nP 2\n");
+    let rows = vec![RingRow::Onward(2); 4000];
+    let half = RingRow::Half { rows: rows.clone(), columns: Vec::new() };
+    for rows in [rows, vec![half]] {
+        let node = RingRecord::Node {
+            code: Vec::new(),
+            shift: 0,
+            prices: rows.into_iter().map(|own| (own, 0)).collect(),
+        };
+        let records = [RingRecord::Plan((0..edges.len() as u32).collect()), node].map(Record::Rings);
+        let (why, taken) = refusal_of_node(&edges, &terminals, &rule, records);
+        assert!(why.contains("its prices show only") && taken <= 10, "{taken} MB: {why:.200}");
+    }
+}
+
+#[test]
+fn a_node_pays_for_each_copy_of_the_graph() {
+    const ROOTS: u32 = 100;
+    let road = (ROOTS..VERTICES - 1).map(|own| (own, own + 1));
+    let edges = Vec::from_iter(road.chain((0..ROOTS).map(|root| (root, ROOTS + 50 * root))));
+    let terminals = String::from_iter((1..=ROOTS).map(|root| format!("RootP {root}\n"))) + "T 101\n";
+    let rule = String::from_iter((1..=ROOTS).map(|root| format!("C {root} 5\n")));
+    let code = (0..ROOTS).map(|root| (root * VERTICES + ROOTS + 5, false)).collect();
+    let node = ExchangeRecord::Node(ExchangeNode { code, ..ExchangeNode::default() }, Vec::new());
+    let records = [ExchangeRecord::Plan(vec![[0, ROOTS]]), node].map(Record::Exchanges);
+    let (why, taken) = refusal_of_node(&edges, &terminals, &format!("SECTION Exchanges\n{rule}"), records);
+    assert!(why.contains("more layers than") && taken <= 10, "{taken} MB: {why:.200}");
 }

@@ -314,6 +314,20 @@ fn a_tiny_file_cannot_claim_a_country() {
 }
 
 #[test]
+fn the_checker_bounds_a_manifests_decimals() {
+    let file = written(&county(1, false).request(), Form::Pieces);
+    let own = pieces::File::open(&file).unwrap();
+    let mut manifest = own.manifest.clone();
+    manifest.facts.decimals = 100_000_000;
+    let manifest = postcard::to_stdvec(&manifest).unwrap();
+    let (length, hash) = ((manifest.len() as u32).to_le_bytes(), blake3::hash(&manifest));
+    let forged = [&file[..36], &length, hash.as_bytes(), &manifest, &file[own.manifest_bytes()..]].concat();
+    let answer =
+        proof::Answer { edges: Vec::new(), cost: "3", lower_bound: None, says_optimal: false, rounded: None };
+    assert!(answer.check(&forged).unwrap_err().to_string().contains("too many decimals"));
+}
+
+#[test]
 fn pieces_travel_as_they_are_with_a_start_or_without() {
     let file = written(&county(1, false).request(), Form::Pieces);
     for front in [Vec::new(), start::write([[1, 50]].into_iter())] {
