@@ -48,3 +48,10 @@ def test_python_warns(short):
         study.what_if(ban=["2:3"])
     with pytest.warns(UserWarning, match="no EOF"):
         gridwise.curve(short)
+
+
+def test_check_and_compare_say_so(short, tmp_path):
+    answer = tmp_path / "short.json"
+    answer.write_text(run("solve", short, "--json"))
+    for arguments in [["check", short, answer], ["compare", answer, answer]]:
+        assert "cut short" in gridwise.Local().call(arguments)[2]

@@ -6,7 +6,7 @@ Class 1. Fixed.
 
 **Cause.** The note was only in a whole answer. A variant was written with an `EOF`.
 
-**Fix.** The note goes into a job's settings, a plan and a variant. Tables and summaries show it, and `curve`, `what-if` and Python warn.
+**Fix.** The note goes into a job's settings, a plan and a variant. Tables and summaries show it, and `curve`, `what-if`, `check`, `compare` and Python warn.
 
 **Cost.** Such a file's job has another id than with 0.6.
 

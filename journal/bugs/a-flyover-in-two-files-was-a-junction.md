@@ -8,7 +8,7 @@ Class 1. Fixed.
 
 **Fix.** They are settled once, after the last file, and a repeated road marks its first copy.
 
-**Not chosen.** Always pooling the nodes. Tiles that each count from 1 would lose every flyover, since no number would have one place. Where numbers come again at other places more often than at the same, each file is still settled alone.
+**Not chosen.** Always pooling the nodes. Tiles that each count from 1 would lose every flyover, since no number would have one place. Pooling them unless their numbers clash was built, and an outside test cut districts apart whose ids had nothing in common. So two files share a numbering only if more of their common ids are at one place than at two.
 
 **Cost.** The marks of all files are held until the last is read.
 

@@ -6,7 +6,7 @@ Class 1. Fixed.
 
 **Cause.** Only vertices were reprojected. A line that is straight in degrees lies L² tan(latitude) / 8R beside the drawn one: 27 cm for 2.4 km in Lapland, and 75 m for 40 km.
 
-**Fix.** `read/gis/edges.rs` splits each leg of each layer in its own system, until it strays by under a centimetre. The great circles of a GeoParquet are followed in the same way.
+**Fix.** `read/gis/edges.rs` splits each leg of each layer in its own system, until it strays by under a centimetre. The great circles of a GeoParquet are followed in the same way. The new vertices do not count where copies of a road are compared, as they did at first.
 
 **Not chosen.** Halving. Two straights that cross at their middles would each get a vertex there, and a bridge would become a junction. Legs are split at the golden section, from their lesser end.
 

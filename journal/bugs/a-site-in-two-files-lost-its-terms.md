@@ -6,7 +6,7 @@ Class 1. Fixed.
 
 **Cause.** Sites were matched and merged by a list of terms that was kept by hand. An id that equalled its row's number was taken for no id.
 
-**Fix.** `import/gathered.rs` matches by id, then by place, name and terms, and then by name, and knows whether an id was read. The merge names every field of a site, so a new term cannot be forgotten. Two stated values are refused. Files whose ids both only count their rows are also matched by place.
+**Fix.** `import/gathered.rs` matches by id, then by place, name and terms, and then by name, and knows whether an id was read. The merge names every field of a site, so a new term cannot be forgotten. Two stated values are refused. Features that two files number from 1 are also matched by place. Where those numbers are in a column, such a match is refused: merging them was built, and an outside test lost the shops of a second list.
 
 **Not chosen.** Refusing nameless sites at one place with other terms. Homes and shops are often two such lists, so they stay two, with a warning.
 

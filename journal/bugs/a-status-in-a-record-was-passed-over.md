@@ -6,7 +6,7 @@ Class 1. Fixed.
 
 **Cause.** A record was counted as one value, and so looked like an id. Only lines had their tags unpacked.
 
-**Fix.** `read/kinds/opened.rs` counts each member as a column, in JSON, in a list, as an hstore or as Python prints it. Packed tags of sites count under their own keys.
+**Fix.** `read/kinds/opened.rs` counts each member as a column, in JSON, in a list, as an hstore or as Python or DuckDB prints it. One that cannot be read to its end is asked about: a first version stopped unsaid at a value with no quotes. Packed tags of sites count under their own keys.
 
 **Not chosen.** Flattening as a file is read. That would change the columns that `--keep` hands on, and parse each of Overture's lists for nothing.
 

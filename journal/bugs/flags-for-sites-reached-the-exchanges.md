@@ -6,7 +6,7 @@ Class 1. Fixed.
 
 **Cause.** Each file was read as if it were the only one, and its rows became exchanges only after they had been sifted.
 
-**Fix.** The reader is told that all are exchanges, and warns of one that would have been left out. A named heading counts in each file that has it, and is refused if none has. Only a flag whose files are all empty is refused.
+**Fix.** The reader is told that all are exchanges, and warns of one that would have been left out. A named heading counts in each file that has it, and is refused if none has. A tile may be empty if it has its headings. A first version took a file of no bytes for one.
 
 **Cost.** A layer that lacks a named heading is read through once more.
 

@@ -6,7 +6,7 @@ Class 1. Fixed.
 
 **Cause.** An answer named no file, and a no beats a yes.
 
-**Fix.** An answer may begin with `FILE:`, and the page's all do.
+**Fix.** An answer may begin with `FILE:` or `FILE:LAYER:`, just as its question has that, and the page's all do. At first any ending of a path would do, and reached a namesake in another folder.
 
 **Cost.** None.
 

@@ -6,6 +6,7 @@ use utoipa::ToSchema;
 /// About one file. It has `columns`, or for tariffs `rows`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Question {
+    /// With `:LAYER`, if one was picked. An answer that begins with this and a colon is for it alone.
     pub file: String,
     pub about: Topic,
     /// The request's field that answers it: `built`, `dig` or `serve`, with `HEADING=VALUE` for a value that counts and

@@ -47,10 +47,16 @@ export function ask(questions) {
   asked.lastChild?.scrollIntoView({ block: "nearest" });
 }
 
+/** A set's name is its topic, and then `FILE` or `FILE:LAYER`. */
+function isAbout(set, files) {
+  const name = set.name.slice(set.name.indexOf(" ") + 1);
+  return files.some((file) => name === file || name.startsWith(`${file}:`));
+}
+
 /** The lists under `built`, `dig`, `serve` and `as_written`, for the files of these names. */
 export function answers(files) {
   const all = {};
-  const sets = [...asked.children].filter((set) => files.includes(set.name.slice(set.name.indexOf(" ") + 1)));
+  const sets = [...asked.children].filter((set) => isAbout(set, files));
   for (const input of sets.flatMap((set) => [...set.querySelectorAll("input")])) {
     const { field, yes, no } = meanings.get(input);
     const said = input.checked ? yes : no;
@@ -64,5 +70,6 @@ form.addEventListener("reset", () => asked.replaceChildren());
 // A file that is chosen again may have been mended.
 form.addEventListener("change", ({ target }) => {
   const chosen = [...(target.files ?? [])].map((file) => file.name);
-  for (const set of [...asked.children]) if (chosen.some((file) => set.name.endsWith(` ${file}`))) set.remove();
+  const isStale = (set) => isAbout(set, chosen) || (target.name.endsWith("_layer") && set.name.includes(":"));
+  for (const set of [...asked.children]) if (isStale(set)) set.remove();
 });

@@ -79,7 +79,10 @@ pub fn run(args: Args) -> Result<Exit> {
         maps::Form::Stp => Loaded::parse_accepted(&bytes, input::any_rounding())
             .and_then(|own| own.ensure_whole().map(|()| own)),
     };
-    let hash = || match read()?.hash() {
+    let warn = |own: &Loaded| {
+        own.file().iter().flat_map(|own| own.doubts()).for_each(|own| eprintln!("warning: {own}"))
+    };
+    let hash = || match read().inspect(warn)?.hash() {
         Some(hash) => Ok(hash),
         _ => bail!("a synthetic tree has no edges to check"),
     };

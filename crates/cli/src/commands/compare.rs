@@ -51,6 +51,11 @@ pub fn run(args: Args) -> Result<Exit> {
     peer::Allocator::suit_maps();
     let files = Vec::from_par_iter(args.plans.par_iter().map(|path| Opened::new(path)));
     let files = files.into_iter().collect::<Result<Vec<_>>>()?;
+    for (file, doubt) in
+        files.iter().filter_map(|own| Some((own, steiner::format::doubt_within(own.bytes())?)))
+    {
+        eprintln!("warning: {}: {doubt}", file.path.display());
+    }
     let outputs = [&args.geojson, &args.gpkg, &args.csv, &args.plot].into_iter().flatten();
     output::ensure_usable(outputs, &Vec::from_iter(files.iter().map(|file| &file.path)))?;
     let wants_map = args.geojson.is_some() || args.gpkg.is_some();

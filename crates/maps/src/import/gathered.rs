@@ -83,6 +83,20 @@ impl Gathered {
                         || clash((&self.all[other], &self.stated[other]), (site, own)).is_none()
                 });
                 drop(alike);
+                let has_two_ids = |&other: &usize| {
+                    let theirs = &self.stated[other];
+                    sign == Sign::All
+                        && own.has_id
+                        && theirs.has_id
+                        && (own.is_in_column || theirs.is_in_column)
+                };
+                if let Some(other) = twin.filter(has_two_ids) {
+                    let [own, other] = [site, &self.all[other]].map(|own| quote(&own.id));
+                    return Err(format!(
+                        "the site {own} is just like {other} of an earlier file, and both files' ids only count their rows. \
+                         If they are one site, remove those ids; if two, let no id be in both files"
+                    ));
+                }
                 taken.extend(*twin);
                 repeats.doubtful += usize::from(sign == Sign::Name && has_any && twin.is_none());
             }
@@ -138,9 +152,11 @@ impl Gathered {
                     return false;
                 };
                 // Tiles that each count their rows give one site two numbers.
+                let both_count = own.counts_from.is_some_and(|own| Some(own) == theirs.counts_from);
+                let is_sure = !own.is_in_column && !theirs.is_in_column;
                 let may_be_one = !own.has_id
                     || !theirs.has_id
-                    || own.counts_from.is_some_and(|own| Some(own) == theirs.counts_from);
+                    || (both_count && (is_sure || (sign == Sign::All && site.is_source == other.is_source)));
                 let is_named_alike =
                     other.name == site.name || (other.name == other.id && site.name == site.id);
                 match sign {

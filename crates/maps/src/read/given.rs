@@ -51,7 +51,7 @@ impl<T: FromStr<Err: ToString>> FromStr for Given<T> {
     }
 }
 
-pub(crate) fn is_called(file: &str, name: &str) -> bool {
+fn is_called(file: &str, name: &str) -> bool {
     !name.is_empty() && std::path::Path::new(file).ends_with(name.trim_start_matches("./"))
 }
 

@@ -52,6 +52,8 @@ struct Reading<'a> {
 #[derive(Clone, Copy)]
 pub struct Stated {
     pub has_id: bool,
+    /// Whether that is in a column. A program may give each feature an id as it saves it.
+    pub is_in_column: bool,
     /// The first id of a file whose ids only count its rows.
     pub counts_from: Option<u8>,
     pub required: Option<bool>,
@@ -70,7 +72,10 @@ impl<'a> Sites<'a> {
     ) -> Result<Self, ImportError> {
         let (mut table, budget) = (Table::read(dataset, form, Purpose::Sites, hints, reader)?, reader.budget);
         let are_exchanges = form.name == Form::EXCHANGES.name;
-        if table.rows.is_empty() {
+        // A file that a failed copy left with no bytes is no empty tile.
+        if table.rows.is_empty() && !table.is_layer && !table.has(LATITUDE) && !table.has(X) {
+            return Err(ImportError::in_file(table.file, format!("there are no {} in it", form.name)));
+        } else if table.rows.is_empty() {
             return Ok(Self { all: Vec::new(), table, doubt_of_axes: None });
         }
         [REVENUE, OPENING_COST, PREMISES, SERVE, REQUIRED, PROTECT]
@@ -123,7 +128,15 @@ impl<'a> Sites<'a> {
             let [required, protect] = [REQUIRED, PROTECT].map(|own| yes_or_no(table.cell(row, own).text));
             let capacity = Some(table.cell(row, CAPACITY).text).filter(|own| !is_blank(own));
             let capacity = capacity.map(|own| without_zero(own).unwrap_or(own).parse().ok());
-            Stated { has_id: !table.is_numbered(row, ID), counts_from, required, protect, capacity }
+            let id = table.has_id_in_column(row, ID);
+            Stated {
+                has_id: id.is_some(),
+                is_in_column: id == Some(true),
+                counts_from,
+                required,
+                protect,
+                capacity,
+            }
         };
         table.rows.par_iter().map(stated).collect()
     }

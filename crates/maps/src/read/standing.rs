@@ -53,6 +53,7 @@ impl Standing {
         let is_bound = |heading: &str, _: &str| table.binds(heading);
         let setting = Setting {
             are_exchanges,
+            layer: table.layer,
             is_own_list: table.is_sheet() || is_osm,
             is_chosen: are_exchanges || table.heading(SERVE) == Some(SERVE[0]),
             ..Setting::new(Purpose::Sites, hints, table.account, &is_bound)

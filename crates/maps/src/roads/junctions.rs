@@ -8,8 +8,9 @@ use crate::read::gis::Fields;
 use crate::read::schema::{OURS, is_heading};
 use crate::read::tags::level::LEVELS;
 use crate::read::word::is_blank;
+use disjoint::DisjointSet;
 use indexmap::IndexMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const GROUND: &str = "0";
 
@@ -77,12 +78,10 @@ impl Marked {
 
     /// Gives the lines' ends their storeys. Returns a line and its end wherever levels differ that are not understood.
     pub fn part(&mut self, lines: &mut [Line]) -> Vec<(usize, Position)> {
-        match have_one_numbering(&self.nodes, lines) {
-            true => drop(part(&self.nodes, false, lines)),
-            false => self
-                .nodes
-                .chunk_by(|one, next| one.file == next.file)
-                .for_each(|own| drop(part(own, false, lines))),
+        let numberings = numberings(&self.nodes, lines);
+        self.nodes.sort_by_key(|own| numberings.root_of(own.file));
+        for own in self.nodes.chunk_by(|one, next| numberings.is_joined(one.file, next.file)) {
+            part(own, false, lines);
         }
         self.mark_ground(lines);
         part(&self.levels, true, lines)
@@ -107,16 +106,19 @@ impl Marked {
     }
 }
 
-/// Tiles that each number their own nodes use a number again at another place, more often than at the same.
-fn have_one_numbering(nodes: &[Mark], lines: &[Line]) -> bool {
-    let (mut firsts, mut balance) = (HashMap::default(), 0i64);
+/// The files that number their nodes together. Two do if more of the ids that they share are at one place than at two.
+fn numberings(nodes: &[Mark], lines: &[Line]) -> DisjointSet {
+    let (mut firsts, mut balances) = (HashMap::default(), BTreeMap::<_, i64>::new());
     for mark in nodes.iter().take_while(|_| nodes[0].file != nodes[nodes.len() - 1].file) {
         let first: &Mark = firsts.entry(&*mark.text).or_insert(mark);
         if first.file != mark.file {
-            balance += if first.place(lines) == mark.place(lines) { 1 } else { -1 };
+            *balances.entry((first.file, mark.file)).or_default() +=
+                if first.place(lines) == mark.place(lines) { 1 } else { -1 };
         }
     }
-    balance >= 0
+    let mut files = DisjointSet::with_len(nodes.last().map_or(0, |own| own.file + 1));
+    balances.into_iter().filter(|own| own.1 > 0).for_each(|((one, other), _)| _ = files.join(one, other));
+    files
 }
 
 /// Returns an end at each place that it is not sure of.

@@ -52,6 +52,9 @@ impl Way {
     }
 }
 
+/// A road's course, class, level and price.
+type Drawn = (Vec<[u64; 2]>, String, Level, u64);
+
 #[derive(Default)]
 pub struct Ways {
     pub ways: Vec<Way>,
@@ -63,8 +66,8 @@ pub struct Ways {
     pub closed: Vec<Barrier>,
     /// The rivers and railways among the lines of a layer.
     pub barriers: Vec<(Geometry, Feature)>,
-    /// By the course, class, level and price of each road so far, its way.
-    drawn: HashMap<(Vec<[u64; 2]>, String, Level, u64), usize>,
+    /// The way of each road so far.
+    drawn: HashMap<Drawn, usize>,
     marked: Marked,
     /// How many files of roads have been added.
     files: usize,
@@ -85,6 +88,7 @@ impl Ways {
         let (mut unpriced, mut words, first) = (HashSet::default(), HashSet::default(), self.ways.len());
         let twins: HashSet<_> =
             layer.twins.into_iter().map(|at| earth::key(earth::to_centimetres(at))).collect();
+        let added = HashSet::from_iter(layer.added.into_iter().map(earth::key));
         self.drawn.reserve(layer.features.iter().filter(|own| own.shape().is_some()).count());
         let has_highways = tags::has_highways(&layer.features);
         let account = reader.account(dataset.file);
@@ -132,7 +136,7 @@ impl Ways {
                 // Some layers have a street once for each direction of its traffic, and files overlap. It is still one road.
                 let mut way = self.ways.len();
                 parts.retain(|part| {
-                    match self.drawn.entry((course(part), class.clone(), level, price.to_bits())) {
+                    match self.drawn.entry((course(part, &added), class.clone(), level, price.to_bits())) {
                         Entry::Vacant(place) => {
                             place.insert(self.ways.len());
                             true
@@ -284,11 +288,11 @@ impl Ways {
 fn sift<'a>(
     features: &[Feature],
     is_osm: bool,
-    asked: Option<&str>,
+    asked: Option<&'a str>,
     setting: Setting<'a>,
     budget: &Budget,
 ) -> Result<Sieve<'a>, ImportError> {
-    let hints = setting.hints;
+    let (hints, setting) = (setting.hints, Setting { layer: asked, ..setting });
     let is_named =
         hints.dig.iter().any(|own| own.contains('=')) || hints.columns.all(STATUS).any(|own| own != "none");
     let features = if is_osm && !is_named { &[] } else { features };
@@ -308,9 +312,10 @@ fn line(polyline: Vec<Position>, level: Level, is_junction: impl Fn(&Position) -
     Line { positions, level: level.layer, is_noded, ..Line::default() }
 }
 
-/// The same from either end.
-fn course(polyline: &[Position]) -> Vec<[u64; 2]> {
-    let keys = || polyline.iter().map(|&at| earth::key(earth::to_centimetres(at)));
+/// The same from either end, and in whatever system it was saved.
+fn course(polyline: &[Position], added: &HashSet<[u64; 2]>) -> Vec<[u64; 2]> {
+    let given = || polyline.iter().filter(|&&at| !added.contains(&earth::key(at)));
+    let keys = || given().map(|&at| earth::key(earth::to_centimetres(at)));
     if keys().le(keys().rev()) { keys().collect() } else { keys().rev().collect() }
 }
 

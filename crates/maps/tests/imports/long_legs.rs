@@ -103,3 +103,14 @@ fn each_part_of_a_long_leg_in_degrees_costs_its_length() {
         }
     }
 }
+
+#[test]
+fn a_straight_and_its_copy_in_degrees_are_one_road() {
+    let (ends, system) = ([[0.0, 0.0], [2e3, 0.0]], "EPSG:3067".parse::<gridwise_maps::gis::Crs>().unwrap());
+    let copy = ends.map(|[east, north]| system.degrees([500_000.0 + east, 7_500_000.0 + north]).unwrap());
+    let (town, copy) = (town(&[&ends], ends), layer([feature("LineString", json!(copy), json!({}))]));
+    let mut both = town.request();
+    both.roads.push(dataset(&copy));
+    let graph = |file: String| file.split_once("SECTION Graph").unwrap().1.to_owned();
+    assert_eq!(graph(both.run(&Budget::unlimited()).unwrap().file), graph(town.plan().file));
+}

@@ -231,3 +231,17 @@ fn a_geographys_legs_are_great_circles() {
     let half = geo::Distance::distance(&geo::Geodesic, geo::Point::from(ends[0]), middle.into());
     assert!((Town { roads, sites, ..Town::default() }.plan().cost - half).abs() < 0.1);
 }
+
+#[test]
+fn an_interval_is_passed_over_but_takes_no_record_with_it() {
+    let with = |column: String| {
+        File { schema: &(column + "required binary geometry;"), ..File::default() }
+            .with([Cells::Bytes(vec![vec![0; 12]; 2]), ends()])
+    };
+    let column = "required fixed_len_byte_array(12) notice (INTERVAL);";
+    assert_eq!(ids(with(column.into())).len(), 2);
+    assert_refused(
+        Town { sites: with(format!("required group works {{ {column} }}")), ..block() },
+        "`works` has an interval",
+    );
+}

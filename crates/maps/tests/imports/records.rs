@@ -95,3 +95,23 @@ fn a_tariff_that_may_be_for_drops_in_other_words_is_asked_about() {
     assert_refused(with("class,price\n*,10\nlead-in,2"), "`class=lead-in`");
     with("class,price\n*,10\nresidential,10\nlead-in,2\ndrop,3").plan().assert_costs(1000.0);
 }
+
+#[test]
+fn a_record_is_read_past_what_has_no_quotes_or_is_asked_about() {
+    let town = |heading: &str, form: &str| {
+        ducts(|own, is_built| {
+            let status = if is_built { "built" } else { "planned" };
+            json!({heading: form.replace("ID", &format!("D{own}0")).replace("STATUS", status)})
+        })
+    };
+    for form in [
+        "{'id': 'ID', 'depth': 0.6, 'lit': True, 'note': None, 'status': 'STATUS'}",
+        "[{'id': 'ID', 'sizes': [1, 2], 'seen': Timestamp('2020-01-01 00:00:00'), 'at': {'status': 'STATUS'}}]",
+        "{'id': ID, 'status': STATUS}",
+        "{id=ID, status=STATUS}",
+    ] {
+        answered(town("works", form), &["built all"]).plan().assert_costs(50.0);
+    }
+    answered(town("tags", "{'depth': 0.6, 'status': 'STATUS'}"), &["built all"]).plan().assert_costs(50.0);
+    assert_refused(town("works", "{'id': 'ID', 'sta"), "`(cut short)`");
+}

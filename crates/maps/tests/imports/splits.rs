@@ -79,8 +79,11 @@ fn tiles_that_each_number_their_nodes_keep_their_flyovers_and_their_junctions() 
     let roads = [layer(links("node", NODES)), layer([far])];
     solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(2400.0);
     let all = links("node", [["1", "2"], ["2", "3"], ["2", "4"], ["4", "1"], ["3", "1"]]);
-    let roads = [layer(all[..2].to_vec()), layer(all[2..].to_vec())];
-    solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(800.0);
+    // Or they have no id in common.
+    for all in [all, links("node", [["w1", "w2"], ["w2", "w3"], ["e1", "e2"], ["e2", "e3"], ["e4", "e3"]])] {
+        let roads = [layer(all[..2].to_vec()), layer(all[2..].to_vec())];
+        solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(800.0);
+    }
 }
 
 fn ring() -> [Vec<u8>; 1] {
@@ -141,7 +144,18 @@ fn ids_that_count_the_rows_are_ids_and_may_be_each_tiles_own() {
     let first = || tile(&[100.0, 200.0], json!({}));
     assert_eq!(count(&[first(), tile(&[100.2, 200.2], json!({}))], &[]), Ok(2));
     assert_eq!(count(&[first()], &[tile(&[100.2], json!({}))]), Ok(2));
-    assert_eq!(count(&[first(), tile(&[200.0, 300.0], json!({}))], &[]), Ok(3));
+    let overlapping = [first(), tile(&[200.0, 300.0], json!({}))];
+    assert!(count(&overlapping, &[]).unwrap_err().contains("only count their rows"));
+    assert_eq!(count(&[first(), tile(&[200.0], json!({"premises": 3}))], &[]), Ok(3));
+    // These are the ids that a program gives its features as it saves them.
+    let saved = overlapping.map(|own| {
+        String::from_utf8(own)
+            .unwrap()
+            .replace(r#""properties":{"id":1}"#, r#""id":1"#)
+            .replace(r#""properties":{"id":2}"#, r#""id":2"#)
+            .into()
+    });
+    assert_eq!(count(&saved, &[]), Ok(3));
     let fault = count(&[first(), tile(&[100.0], json!({"premises": 12}))], &[]).unwrap_err();
     assert!(fault.contains("another `premises`"), "{fault}");
     let flat = |id: u32| point([100.0, -10.0], json!({"id": id}));
@@ -238,4 +252,35 @@ fn a_tile_that_has_none_of_what_is_to_be_kept_is_asked_about() {
             .contains("b.json: it is not known")
     );
     solved([&ring(), &sites, &[]], &hints("zone!=South")).unwrap().assert_costs(0.0);
+}
+
+#[test]
+fn an_answer_for_a_file_or_a_layer_is_not_for_its_namesake() {
+    let duct = |from: f64| layer([line(&[[from, 0.0], [from + 100.0, 0.0]], json!({"vaihe": "k"}))]);
+    let (files, ends) = ([duct(0.0), duct(100.0)], [[0., 0.], [300., 0.]]);
+    let town = Town { roads: lines(&[&ends]), sites: sites(&ends), ..Town::default() };
+    let cost = |names: [(&'static str, Option<&'static str>); 2], answers: &[&str]| {
+        let file = |(bytes, (name, layer)): (_, (_, _))| Dataset { layer, ..Source { name, bytes }.into() };
+        let (town, existing) = (
+            answered(town.clone(), answers),
+            files.iter().map(|own| &own[..]).zip(names).map(file).collect(),
+        );
+        let imported = Import { existing, ..town.request() }.run(&Budget::unlimited());
+        imported.map(|own| Solved::new(own.file).cost.round()).map_err(|own| own.questions[0].file.clone())
+    };
+    assert_eq!(
+        cost([("a.json", None), ("rival/a.json", None)], &["built a.json:vaihe=k"]),
+        Err("rival/a.json".into())
+    );
+    let layers = [("a.json", Some("a")), ("a.json", Some("cables"))];
+    assert_eq!(cost(layers, &["built a.json:a:vaihe=k"]), Err("a.json:cables".into()));
+    assert_eq!(cost(layers, &["built a.json:a:vaihe=k", "built a.json:cables:vaihe!=k"]), Ok(200.0));
+}
+
+#[test]
+fn an_empty_tile_has_its_headings_and_a_file_of_no_bytes_is_none() {
+    let (full, [roads]) = (sites(&[[0.0, 0.0], [100.0, 0.0]]), ring());
+    let tiles = [full.clone(), b"id,lat,lon\n".into(), b"id,wkt\n".into()];
+    solved([&[roads, b"wkt,highway\n".into()], &tiles, &[]], &Hints::default()).unwrap().assert_costs(100.0);
+    assert!(count(&[full, Vec::new()], &[]).unwrap_err().contains("b.json: there are no sites"));
 }

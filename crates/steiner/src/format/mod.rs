@@ -31,7 +31,7 @@ mod tolls;
 
 pub use costs::{Costs, Rounding};
 pub use decimal::{Amount, Scale};
-pub use doubts::doubt_in;
+pub use doubts::{doubt_in, doubt_within};
 pub use exchanges::{Exchanges, Shortfall};
 pub use fault::{Fault, ParseError};
 pub use file::File;

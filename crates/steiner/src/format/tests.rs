@@ -78,6 +78,19 @@ fn a_file_of_our_own_needs_its_eof_and_any_other_is_doubted_without() {
 }
 
 #[test]
+fn a_limit_on_a_vertex_that_is_no_site_gets_a_note() {
+    let doubts = |own: &str| {
+        let graph = "SECTION Graph\nNodes 3\nEdges 2\nE 1 2 1\nE 2 3 1\nEND\nSECTION Terminals\nTerminals 1\nRootP 1\nT 3\nEND";
+        parse(format!("{graph}\nSECTION Routes\nLimit 9\nL 1\nL 1\n{own}\nEND\nEOF").as_bytes())
+            .unwrap()
+            .doubts
+            .concat()
+    };
+    assert!(doubts("A 2 1").contains("no site, from line 16 on: 1."));
+    assert_eq!(doubts("A 3 5\nA 2 4294967295"), "");
+}
+
+#[test]
 fn a_last_ctrl_z_is_no_part_of_an_instance() {
     for end in ["\x1a", "\x1a\r\n", "\r\n\x1a\x1a"] {
         assert_eq!(parse([PLAIN.trim_end(), end].concat().as_bytes()).unwrap().doubts.concat(), "");

@@ -77,6 +77,8 @@ pub struct Contents {
     pub features: Vec<Feature>,
     /// Where a file that numbers its nodes has more than one.
     pub twins: Vec<Position>,
+    /// The vertices that its long legs got as they were brought to degrees.
+    pub added: Vec<Position>,
 }
 
 /// Why a whole file cannot be read.

@@ -27,6 +27,8 @@ pub struct Placer<'a> {
     pub edges: Edges,
     /// How many more vertices the file may get.
     pub spare: usize,
+    /// Those that it has got.
+    pub added: &'a mut Vec<Position>,
 }
 
 /// In the file's system, and in degrees.
@@ -81,6 +83,7 @@ impl Placer<'_> {
             self.spare -= 1;
             self.follow([from, split], add);
             add(split[1]);
+            self.added.push(split[1]);
             self.follow([split, to], add);
         }
     }

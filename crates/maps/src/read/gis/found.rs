@@ -37,6 +37,7 @@ pub struct Found<'a> {
     pub(super) edges: Edges,
     pub(super) features: Vec<Feature>,
     pub(super) twins: Vec<Position>,
+    pub(super) added: Vec<Position>,
 }
 
 impl Found<'_> {
@@ -93,7 +94,7 @@ impl Found<'_> {
         let spare = FREE_VERTICES + positions.clone().count();
         let system =
             std::mem::replace(&mut self.stated, Stated::Nothing).resolve(given, positions, self.account)?;
-        let mut placer = Placer { system: system.as_ref(), edges: self.edges, spare };
+        let mut placer = Placer { system: system.as_ref(), edges: self.edges, spare, added: &mut self.added };
         for feature in &mut self.features {
             let Ok(Some(geometry)) = &mut feature.geometry else { continue };
             geometry.parts.retain(|part| !part.is_empty());

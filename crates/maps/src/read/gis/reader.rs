@@ -194,6 +194,7 @@ impl<'a> Reader<'a> {
             edges: Edges::Planar,
             features,
             twins,
+            added: Vec::new(),
         };
         let read = || {
             let unit = read(&mut found)?;
@@ -221,7 +222,7 @@ impl<'a> Reader<'a> {
             account.pick(&found.layers, &folders[0]);
             found.features.iter_mut().for_each(|feature| feature.folders = Some(folders.clone()));
         }
-        Ok(Contents { features: found.features, twins: found.twins })
+        Ok(Contents { features: found.features, twins: found.twins, added: found.added })
     }
 
     /// For a file of which no feature may be missed, since a plan would then be wrong.

@@ -41,6 +41,7 @@ pub fn column(sheet: &Sheet, renames: &Renames) -> Result<Option<usize>, String>
     let has_shapes = |&column: &usize| {
         let mut cells = sheet.rows.iter().map(|row| row.text(column)).filter(|text| !is_blank(text));
         match SHAPE.contains(&&*sheet.headings[column]) {
+            true if sheet.rows.is_empty() => true,
             true => cells.any(|text| begins_one(text) || is_shape(text) || binary(text).is_some()),
             false => cells.next().is_some_and(|text| begins_one(text) || is_shape(text)),
         }

@@ -4,7 +4,6 @@ use super::census::{Census, Kinds, Values};
 use crate::ImportError;
 use crate::error::quote;
 use crate::read::gis::{Fields, Purpose, is_same_word};
-use crate::read::given::is_called;
 use crate::read::ledger::{Account, Heed, Ledger};
 use crate::read::schema::is_value;
 use crate::read::table::Hints;
@@ -23,18 +22,17 @@ pub fn flag(purpose: Purpose) -> &'static str {
     }
 }
 
-/// Each as it was given, and as it reads for this file. One that begins with `FILE:` fits no heading of another.
+/// Each as it was given, and as it reads for this layer. One that begins with `FILE:` or `FILE:LAYER:` fits no heading of another.
 pub fn given<'a>(
     purpose: Purpose,
     hints: &'a Hints,
-    Account { file, .. }: Account<'a>,
+    (file, layer): (&'a str, Option<&'a str>),
 ) -> impl Iterator<Item = (&'a str, &'a str)> + Clone {
+    let after = |text: &'a str, name: &str| text.strip_prefix(name)?.strip_prefix(':');
     of_all_files(purpose, hints).iter().map(move |text| {
-        let mut parts = text.match_indices(':').map(|(place, _)| (&text[..place], &text[place + 1..]));
-        (
-            &**text,
-            parts.find(|own| is_called(file, own.0) && own.1.contains('=')).map_or(&**text, |own| own.1),
-        )
+        let own = after(text.trim_start_matches("./"), file.trim_start_matches("./"));
+        let own = own.map(|own| layer.and_then(|layer| after(own, layer)).unwrap_or(own));
+        (&**text, own.filter(|own| own.contains('=')).unwrap_or(text))
     })
 }
 
@@ -48,8 +46,8 @@ pub fn named<'a>(given: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<(&'a st
 /// Whether an answer names this heading, in some file.
 pub fn is_about(answer: &str, heading: &str) -> bool {
     let Some((named, _)) = answer.split_once('=') else { return false };
-    is_same_word(named, heading)
-        || named.split_once(':').is_some_and(|own| own.0.contains('.') && is_same_word(own.1, heading))
+    let of_file = named.rsplit_once(':').filter(|own| own.0.contains('.'));
+    is_same_word(named, heading) || of_file.is_some_and(|own| is_same_word(own.1, heading))
 }
 
 fn of_all_files(purpose: Purpose, hints: &Hints) -> &[String] {

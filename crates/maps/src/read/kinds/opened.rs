@@ -1,8 +1,7 @@
 //! A record's members count as columns, since one may be a status. As one value, each record would pass for an id.
 
 use super::census::Census;
-use super::roles::Setting;
-use super::{answers, roles};
+use super::roles::{self, Setting};
 use crate::read::gis::{Fields, Purpose};
 use crate::read::records::{self, OF_TAGS};
 use crate::read::schema::Schema;
@@ -15,10 +14,9 @@ pub struct Opened(Vec<String>);
 impl Opened {
     /// Those that a publisher has, or that are ours, stay shut unless the user names a member.
     pub fn of(census: &Census, schema: Option<&Schema>, setting: Setting) -> Self {
-        let Setting { purpose, hints, account, .. } = setting;
+        let Setting { purpose, hints, .. } = setting;
         let is_open = |heading: &&String| {
-            let mut named =
-                answers::given(purpose, hints, account).map(|own| own.1).chain(hints.columns.all(STATUS));
+            let mut named = setting.answers().map(|own| own.1).chain(hints.columns.all(STATUS));
             let is_named = named.any(|own| own.to_lowercase().starts_with(&format!("{heading}.")));
             // A line's tags are unpacked as it is read.
             let has_tags = purpose == Purpose::Sites && OF_TAGS.contains(&heading.as_str());

@@ -21,6 +21,8 @@ pub struct Setting<'a> {
     pub purpose: Purpose,
     pub hints: &'a Hints,
     pub account: Account<'a>,
+    /// The one that the user picked from that file.
+    pub layer: Option<&'a str>,
     /// Whether something else reads this value of this column, as a tariff does.
     pub is_read: &'a (dyn Fn(&str, &str) -> bool + Sync),
     /// Whether its columns are a planner's notes on a plan.
@@ -34,6 +36,15 @@ pub struct Setting<'a> {
 }
 
 impl<'a> Setting<'a> {
+    /// As a question has it, and an answer may.
+    pub(super) fn name(&self) -> String {
+        self.layer.map_or(self.account.file.into(), |layer| format!("{}:{layer}", self.account.file))
+    }
+
+    pub(super) fn answers(&self) -> impl Iterator<Item = (&'a str, &'a str)> + Clone + use<'a> {
+        super::answers::given(self.purpose, self.hints, (self.account.file, self.layer))
+    }
+
     pub fn new(
         purpose: Purpose,
         hints: &'a Hints,
@@ -44,6 +55,7 @@ impl<'a> Setting<'a> {
             purpose,
             hints,
             account,
+            layer: None,
             is_read,
             is_of_notes: false,
             is_own_list: false,
@@ -60,7 +72,8 @@ pub fn is_added(heading: &str, census: &Census, schema: &Schema, purpose: Purpos
         && purpose != Purpose::Cables
         && 2 * census.columns[heading].filled < census.features
         && !OF_FIXED_EXPORTS.iter().any(|own| census.columns.contains_key(*own));
-    !may_be_a_tag && !(schema.has_free_tags && census.columns[heading].is_tag) && !schema.lists(heading)
+    let is_tag = schema.has_free_tags && census.columns[heading].is_tag;
+    !(may_be_a_tag || is_tag || schema.lists(heading))
 }
 
 /// Whether it is one of ours that any layer may have.
@@ -114,7 +127,8 @@ pub fn of(
         }
         // A ferry may have nothing but its `boat` here.
         SURFACE if purpose == Purpose::Roads => {
-            let is_known = |own: &str| OURS.classes.is_surface(own) || is_read(own);
+            let is_known =
+                |own: &str| OURS.classes.is_surface(own.split(':').next().unwrap_or(own)) || is_read(own);
             let items = || values.all().flat_map(Fields::items);
             let is_of_all = values.counts.len() == 1 && values.filled == census.features;
             unread().filter(|_| !is_of_all && !items().all(is_known))

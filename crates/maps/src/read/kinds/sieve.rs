@@ -60,7 +60,7 @@ impl<'a> Sieve<'a> {
     ) -> Result<Self, ImportError> {
         let Setting { purpose, hints, account, .. } = setting;
         let today = hints.as_of.unwrap_or_else(Day::today);
-        let kinds = Kinds { today, named: answers::named(answers::given(purpose, hints, account)) };
+        let kinds = Kinds { today, named: answers::named(setting.answers()) };
         let mut census = Census::of(features, &fields, &kinds, budget)?;
         let opened = Opened::of(&census, schema_of(&census, purpose), setting);
         let fields = |own| fields(own).map(|own| opened.flat(own));
@@ -68,7 +68,7 @@ impl<'a> Sieve<'a> {
             let before = std::mem::replace(&mut census, Census::of(features, &fields, &kinds, budget)?);
             opened.mark(&before, &mut census);
         }
-        answers::find_values(answers::given(purpose, hints, account), &mut census, features, &fields, &kinds);
+        answers::find_values(setting.answers(), &mut census, features, &fields, &kinds);
         let schema = schema_of(&census, purpose);
         let mut sieve = Self {
             schema: schema.filter(|own| !own.is_asked_about),
@@ -85,7 +85,7 @@ impl<'a> Sieve<'a> {
             sieve.readings.retain(|own| own.answer.is_some() || own.is_in_doubt || is_ours(own));
         }
         let takes_all = setting.is_chosen
-            || answers::given(purpose, hints, account).any(|own| own.1 == ALL)
+            || setting.answers().any(|own| own.1 == ALL)
             || (purpose == Purpose::Cables && hints.columns.choice(STATUS, |_| false).is_some());
         let clashes = match purpose == Purpose::Cables && !sieve.is_answered && !takes_all {
             true => sieve.clashes(features.iter().filter_map(&fields)),
@@ -114,7 +114,7 @@ impl<'a> Sieve<'a> {
                 features,
                 &fields,
                 metres,
-                (purpose, account.file),
+                (purpose, &setting.name()),
                 &sieve.kinds,
             ));
         }
@@ -133,8 +133,7 @@ impl<'a> Sieve<'a> {
             Purpose::Sites => None,
             _ => hints.columns.choice(STATUS, |own| census.columns.contains_key(own)).flatten(),
         };
-        let asks_again =
-            !setting.are_exchanges && !answers::given(purpose, hints, account).any(|own| own.1 == ALL);
+        let asks_again = !setting.are_exchanges && !setting.answers().any(|own| own.1 == ALL);
         named.into_iter().for_each(|heading| account.has_named(heading));
         for (heading, values) in &census.columns {
             let role = match named {
@@ -147,8 +146,7 @@ impl<'a> Sieve<'a> {
                 Some(Role::Done | Role::Ended | Role::Unbuilt) => named.is_some() || flag(value).is_none(),
                 _ => heading == FOLDER,
             };
-            let (given, has_blanks) =
-                (answers::given(purpose, hints, account), values.filled < census.features);
+            let (given, has_blanks) = (setting.answers(), values.filled < census.features);
             let answer = Answer::of(
                 given,
                 (heading, values),

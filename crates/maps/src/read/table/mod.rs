@@ -61,7 +61,7 @@ impl<'a> Table<'a> {
             Reader { shares: true, flag: Some(form.name), ..reader },
             Expected { form, renames: &hints.columns, flag: form.name },
         );
-        let mut table = Self::empty(account, hints.decimal_mark.as_ref());
+        let mut table = Self { layer: dataset.layer, ..Self::empty(account, hints.decimal_mark.as_ref()) };
         let for_file =
             |has: &dyn Fn(&str) -> bool| hints.columns.for_file(|own| !reader.has_fellows || has(own));
         let is_it = |wanted: &str, own: &str| {

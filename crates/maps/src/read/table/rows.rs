@@ -18,6 +18,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 pub struct Table<'a> {
     pub file: &'a str,
+    /// The layer or the sheet that the user picked.
+    pub layer: Option<&'a str>,
     /// Whether its rows are the features of a layer.
     pub is_layer: bool,
     /// Only a sheet has one. With a column of shapes, a sheet is a layer too.
@@ -79,6 +81,7 @@ impl<'a> Table<'a> {
     pub(super) fn empty(account: Account<'a>, given_mark: Option<&'a Given<DecimalMark>>) -> Self {
         Self {
             file: account.file,
+            layer: None,
             is_layer: false,
             heading_row: None,
             headings: Vec::new(),
@@ -124,10 +127,10 @@ impl<'a> Table<'a> {
         self.all_headings().any(|own| own == name)
     }
 
-    /// Whether this row's id is only its feature's number.
-    pub fn is_numbered(&self, row: &Row, column: Column) -> bool {
-        let place = self.places_of(column).iter().find(|&&place| !row.text(place).is_empty());
-        place.is_none_or(|&place| place == self.headings.len() && row.cells[place].is_number)
+    /// `None` if this row's id is only its number. Else whether it is in a column, and not its feature's own.
+    pub fn has_id_in_column(&self, row: &Row, column: Column) -> Option<bool> {
+        let &place = self.places_of(column).iter().find(|&&place| !row.text(place).is_empty())?;
+        Some(place < self.headings.len()).filter(|&own| own || !row.cells[place].is_number)
     }
 
     /// What the file calls it.

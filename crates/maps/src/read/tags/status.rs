@@ -26,6 +26,7 @@ pub fn of_cables<'a, T: Sync>(
     setting: Setting,
     budget: &Budget,
 ) -> Result<Vec<Status>, ImportError> {
+    let setting = Setting { layer: asked, ..setting };
     let (mut has_status, mut has_emptied, mut has_finished) = (false, false, false);
     let is_emptied = |own: &Fields| own.text(&[STATUS]).is_none() && own.text(PREMISES_BEYOND).is_some();
     let signs = |own: &'a T| {

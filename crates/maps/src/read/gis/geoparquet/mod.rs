@@ -6,6 +6,7 @@ mod values;
 use super::attributes::Fields;
 use super::dataset::{Fault, Feature};
 use super::found::{BYTES_PER_FEATURE, Found};
+use crate::error::quote;
 use bytes::Bytes;
 use parquet::file::metadata::FileMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -37,9 +38,15 @@ pub fn read(name: &str, bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
     columns.retain(|own| {
         own.name() == shapes.column.name() || !(shapes.is_beside(own) || own.name().starts_with(ROW_NUMBERS))
     });
-    columns
-        .extract_if(.., |own| !values::is_readable(own))
-        .for_each(|own| found.account.computed(own.name()));
+    for own in columns.extract_if(.., |own| !values::is_readable(own)) {
+        if own.is_group() {
+            Err(format!(
+                "its column {} has an interval among its members; save that as a number",
+                quote(own.name())
+            ))?;
+        }
+        found.account.computed(own.name());
+    }
     let schema = Type::group_type_builder(metadata.schema().name()).with_fields(columns).build()?;
     let (purpose, index) = (found.purpose, Index::of(metadata));
     let feature = |row: Row, before: i64| {
