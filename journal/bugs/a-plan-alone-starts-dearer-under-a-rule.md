@@ -6,7 +6,7 @@ Class 5. Open. Found by a fuzzer of starts, which was written for [the fix of ma
 
 **Cause.** The plan's edge numbers mean nothing in the new file, so it is traced. A drawing does not show which of the free edges at one place the tree had, or where a site within reach was served. With no rule any will do. Under a rule the wrong one breaks it, and the start is repaired.
 
-**Fix.** If the old instance is beside the plan, the tree is now carried over edge for edge, as an answer's is. That left one of the nine, with a longest route and a reach, whose cause is not known. Without the old instance, each rule's tracing would have to choose among the free edges. That was not tried.
+**Fix.** If the old instance is beside the plan, the tree is now carried over edge for edge, as an answer's is. That left one of the nine, where two vertices at one place had changed their order. Those are now also told apart by where their edges lead, and none of 300 maps starts dearer. Without the old instance, each rule's tracing would have to choose among the free edges. That was not tried.
 
 **Cost.** The old instance is read.
 

@@ -1,7 +1,7 @@
 //! A tree as the start of another version of its instance, edge for edge. That keeps what no drawing shows: its free
 //! edges, and which of parallel ones it has.
 
-use super::atlas::Atlas;
+use super::atlas::{Atlas, Laid};
 use super::passed::Passed;
 use crate::ImportError;
 use crate::earth;
@@ -27,15 +27,36 @@ impl Atlas {
         answer: &Passed,
         keeps_numbers: bool,
     ) -> Result<Vec<u8>, ImportError> {
-        let twins = match keeps_numbers {
-            true => Vec::from_iter(old.numbers().map(|number| self.instance.vertex_of(number))),
-            false => {
-                let own = HashMap::from_iter(self.places_in_turn().into_iter().zip(0..));
-                Vec::from_iter(old.places_in_turn().iter().map(|spot| own.get(spot).copied()))
-            }
+        let tree = old.find(&old.listed(answer).unwrap_or_default());
+        if keeps_numbers {
+            let twins = Vec::from_iter(old.numbers().map(|number| self.instance.vertex_of(number)));
+            let (edges, gone) = self.edges_like(old, &tree, &twins);
+            return Ok(self.section(&edges, gone));
+        }
+        let by_places = |by_neighbours| {
+            let own = HashMap::from_iter(self.places_in_turn(by_neighbours).into_iter().zip(0..));
+            let twins =
+                Vec::from_iter(old.places_in_turn(by_neighbours).iter().map(|spot| own.get(spot).copied()));
+            Some(self.edges_like(old, &tree, &twins)).filter(|(_, gone)| gone.is_empty())
         };
+        let Some((edges, _)) = by_places(false).or_else(|| by_places(true)) else {
+            return self.start_along(&old.plan(answer).into_drawing());
+        };
+        let reached =
+            HashSet::from_iter(edges.iter().filter_map(|&edge| self.ends(edge as usize + 1)).flatten());
+        let hung = if self.has_a_rule() { Vec::new() } else { self.edges_of_other_sites(&reached, None) };
+        Ok(self.section(&edges, hung))
+    }
+
+    /// With the ends of those that have no like here. `twins` has this one's vertex for each of `old`.
+    fn edges_like(
+        &self,
+        old: &Self,
+        tree: &[Laid],
+        twins: &[Option<Vertex>],
+    ) -> (Vec<EdgeId>, Vec<[u32; 2]>) {
         let (mut edges, mut gone) = (Vec::new(), Vec::new());
-        for laid in old.find(&old.listed(answer).unwrap_or_default()) {
+        for laid in tree {
             let (edge, ends) = (laid.edge as EdgeId - 1, old.vertices(laid.edge));
             let [olds, news] = match ends.map(|end| twins[end as usize]) {
                 [Some(from), Some(to)] => [old.between(ends), self.between([from, to])],
@@ -48,15 +69,7 @@ impl Atlas {
                 None => gone.push(laid.ends),
             }
         }
-        if keeps_numbers {
-            return Ok(self.section(&edges, gone));
-        } else if !gone.is_empty() {
-            return self.start_along(&old.plan(answer).into_drawing());
-        }
-        let reached =
-            HashSet::from_iter(edges.iter().filter_map(|&edge| self.ends(edge as usize + 1)).flatten());
-        let hung = if self.has_a_rule() { Vec::new() } else { self.edges_of_other_sites(&reached, None) };
-        Ok(self.section(&edges, hung))
+        (edges, gone)
     }
 
     /// For these edges, and for others that are known only by their ends.
@@ -78,13 +91,25 @@ impl Atlas {
         (0..self.instance.graph().vertex_count() as Vertex).map(|vertex| self.instance.number_of(vertex))
     }
 
-    /// Each vertex's place, and how many before it have the same.
-    fn places_in_turn(&self) -> Vec<(Option<[u64; 2]>, usize)> {
-        let places = self.numbers().map(|number| self.places.coordinates(number).map(earth::key));
-        let mut order = Vec::from_iter(places.zip(0..));
+    /// Each vertex's place, and how many before it have the same. Those go by their numbers, or first by where their edges lead.
+    fn places_in_turn(&self, by_neighbours: bool) -> Vec<(Option<[u64; 2]>, usize)> {
+        let places =
+            Vec::from_iter(self.numbers().map(|number| self.places.coordinates(number).map(earth::key)));
+        let mut order = Vec::from_iter(places.iter().copied().zip(0..));
         order.par_sort_unstable();
+        let around = |&(_, vertex): &(_, usize)| {
+            let neighbours = self.instance.graph().neighbours(vertex as Vertex).iter();
+            let role = |edge: EdgeId| self.stretch(edge as usize + 1).map(|own| own.1 as u8);
+            let mut all =
+                Vec::from_iter(neighbours.map(|next| (places[next.vertex as usize], role(next.edge))));
+            all.sort_unstable();
+            all
+        };
         let mut spots = vec![(None, 0); order.len()];
-        for alike in order.chunk_by(|one, other| one.0 == other.0) {
+        for alike in order.chunk_by_mut(|one, other| one.0 == other.0) {
+            if by_neighbours {
+                alike.sort_by_cached_key(around);
+            }
             alike.iter().enumerate().for_each(|(rank, &(place, vertex))| spots[vertex] = (place, rank));
         }
         spots

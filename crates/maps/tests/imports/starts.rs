@@ -132,7 +132,9 @@ fn reordered() -> impl Iterator<Item = [Solved; 2]> {
 
 #[test]
 fn a_tree_is_carried_into_an_import_with_other_numbers() {
-    for [old, new] in reordered().take(8) {
+    let within_reach =
+        (0..8).map(|seed| [false, true].map(|own| town_in_order(8 * seed, "class,price\n*,1\n", own)));
+    for [old, new] in reordered().take(8).chain(within_reach) {
         let section = new.atlas.start_from(&old.atlas, &old.answer, false).unwrap();
         assert!(started(&section, &new.file).1 <= old.cost + 0.3);
     }
