@@ -8,7 +8,7 @@ Class 2. Fixed. Found by the outside test of extremes.
 
 **Fix.** A district's task lasts a slice of time. Its output has a statement and a plan, which are shown, and the rest of the work, which the next task takes. A tally takes several statements for one loan. Annealing goes in steps of 3 million moves for each thread, and the root's draft holds the turn and the counts that end the root.
 
-**What is left.** A round of the LP, and one rounding of it, [still grow with the largest tree](one-long-step-begins-again.md).
+**What is left.** A round of the LP [still grows with the largest tree](one-long-step-begins-again.md). So does its rounding to a plan, but a root whose last life ended in that takes a quick one.
 
 **Test.** rules: `a_long_district_hands_in_its_work_step_by_step_and_successors_go_on_from_there`. peer: `contract`.
 

@@ -11,6 +11,7 @@ Class 2. Open. It is what is left of [deaths that kept a map from ending](deaths
 - A presolve that takes a root over makes a draft after its first turn. Without that, a short step was lost in every life with the long one that followed it.
 - A checkpoint holds all the outputs that a peer keeps, which is 31 MiB, where it held 8. A fleet stores the rest [as blocks](../block-store.md).
 - A country with a longest route began its LP anew, since no draft could hold that. It now keeps [a bound for each cell](../districts.md#cells), and a draft takes the outputs in before they outgrow a checkpoint.
+- The solvers of areas and of the three rules [save their nested work](../solvers-contract.md), early in each life and at a stop.
 
 **What is left.** One round of the root or of a split's two sides, one search for trees, and in a job that is stopped, or in `solve`, the outputs beyond 31 MiB since the last draft.
 

@@ -1,12 +1,12 @@
 //! An area's task while it is under way. The planner never waits for one, so its own thread's share of them runs beside it.
 
 use crate::codec::decode;
-use crate::solver::Solver;
+use crate::solver::{Solver, lock};
 use crate::task::{self, Solved, run_task};
 use crate::tuning::{LONGEST_PAUSE, TIME_TO_BE_TAKEN};
 use search::tasks::{Batch, Board, Task};
 use search::{Failure, catching};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
@@ -16,8 +16,8 @@ pub struct Attempt {
     task: Task,
     pub posted: Instant,
     hand: Option<Hand>,
-    /// That of a hand which has paused, so that no other job's takes its room.
-    held: Option<Arc<Solver>>,
+    /// That of a hand which has been stopped, for the next to go on with.
+    held: Arc<Mutex<Option<Arc<Solver>>>>,
 }
 
 /// A thread that runs it for the planner.
@@ -28,7 +28,7 @@ struct Hand {
 
 impl Hand {
     fn stop_at(&self, until: Option<Instant>) {
-        *self.until.lock().unwrap_or_else(PoisonError::into_inner) = until;
+        *lock(&self.until) = until;
     }
 }
 
@@ -46,7 +46,7 @@ impl Attempt {
             task,
             posted: Instant::now(),
             hand: None,
-            held: None,
+            held: Arc::default(),
         }
     }
 
@@ -75,9 +75,15 @@ impl Attempt {
 
     pub fn take_in_hand(&mut self) -> Result<(), Failure> {
         let (until, mut batch) = (Arc::new(Mutex::new(None)), self.board.post(vec![self.task.clone()]));
-        let told = until.clone();
+        let (told, held, berth) = (until.clone(), self.held.clone(), task::berth_of(&self.task).cloned());
         let work = move || {
-            let is_over = || told.lock().is_ok_and(|until| until.is_some_and(|it| Instant::now() >= it));
+            let is_over = || {
+                let is_over = lock(&told).is_some_and(|until| Instant::now() >= until);
+                if let Some(solver) = berth.as_ref().filter(|_| is_over).and_then(|berth| berth.solver()) {
+                    *lock(&held) = Some(solver);
+                }
+                is_over
+            };
             while !is_over() && batch.advance(run_task, &is_over)?.is_none() {}
             Ok(())
         };
@@ -88,10 +94,7 @@ impl Attempt {
     }
 
     /// Most pauses are over at once. One that lasts gives the planner's thread to another job.
-    pub fn pause(&mut self, is_paused: bool) {
-        if is_paused && self.is_in_hand() {
-            self.held = task::berth_of(&self.task).and_then(|berth| berth.solver());
-        }
+    pub fn pause(&self, is_paused: bool) {
         self.hand.iter().for_each(|hand| hand.stop_at(is_paused.then(|| Instant::now() + LONGEST_PAUSE)));
     }
 }

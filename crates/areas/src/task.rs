@@ -5,7 +5,8 @@ use crate::codec::{damaged, decode, encode};
 use crate::map::Vertex;
 pub use crate::solver::Solved;
 use crate::solver::{self, Solver};
-use crate::tuning::{FIRST_GAP, OVERTIME};
+use crate::subproblem::Subproblem;
+use crate::tuning::{ASK_AGAIN, BYTES_PER_EDGE, FIRST_GAP, OVERTIME};
 use search::Failure;
 use search::tasks::{Block, Output, Task};
 use serde::{Deserialize, Serialize};
@@ -53,17 +54,19 @@ pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Ou
     let (began, berth) = (Instant::now(), Berth::of(subproblem).ok_or_else(damaged)?);
     let (Order { settings, attempt }, hint): (_, Hint) = (decode(order.bytes())?, decode(hint.bytes())?);
     if hint.time_limit.is_zero() {
-        let sketched = solver::sketch(&decode(subproblem.bytes())?, settings, interrupted);
-        return Ok((!interrupted()).then(|| encode(&sketched).into()));
+        let sketched = with_room(subproblem, interrupted, |own| solver::sketch(&own, settings, interrupted))?;
+        return Ok(sketched.filter(|_| !interrupted()).map(|own| encode(&own).into()));
     }
     let ((_running, found), threads) = (berth.enter(settings), task.threads());
     let is_warm = !matches!(found, Found::Saved(None));
     let solver = match found {
         Found::Solver(solver) => solver,
         Found::Saved(saved) => {
-            match Solver::new(decode(subproblem.bytes())?, (&hint.start, saved), settings, threads)? {
-                Some(solver) => Arc::new(solver),
-                None => return Ok(Some(encode(&None::<Solved>).into())),
+            let new = |own| Solver::new(own, (&hint.start, saved), settings, threads);
+            match with_room(subproblem, interrupted, new)?.transpose()? {
+                Some(Some(solver)) => Arc::new(solver),
+                Some(None) => return Ok(Some(encode(&None::<Solved>).into())),
+                None => return Ok(None),
             }
         }
     };
@@ -73,15 +76,32 @@ pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Ou
         |spent, gap| spent < limit * if hint.needs_bound && gap > FIRST_GAP { OVERTIME } else { 1 };
     solver.work(threads, has_time, interrupted)?;
     let solved = (!interrupted()).then(|| solver.report(hint.start, interrupted)).transpose()?;
-    let solved = solved.filter(|_| !interrupted());
+    let Some(solved) = solved.filter(|_| !interrupted()) else { return Ok(None) };
     if hint.kept_sites > 0 {
-        let (sites, gap) = (solver.sites(), solved.as_ref().map(|own| own.cost.saturating_sub(own.bound)));
+        let (sites, gap) = (solver.sites(), solved.cost.saturating_sub(solved.bound));
         tracing::debug!(sites, nodes = solver.nodes(), attempt, is_warm, threads, gap, ?limit, took = ?began.elapsed(), "attempted");
-        if gap != Some(0) {
+        if gap > 0 {
             berth.keep(solver, hint.kept_sites);
         }
     }
-    Ok(solved.map(|solved| encode(&Some(solved)).into()))
+    Ok(Some(encode(&Some(solved)).into()))
+}
+
+/// `None` if the machine has too little for a solver of it. It then stops its workers, or makes room.
+fn with_room<T>(
+    block: &Block,
+    interrupted: &dyn Fn() -> bool,
+    begin: impl FnOnce(Subproblem) -> T,
+) -> Result<Option<T>, Failure> {
+    let subproblem: Subproblem = decode(block.bytes())?;
+    let (bytes, mut step) = (BYTES_PER_EDGE * subproblem.edges.len(), Some(|| begin(subproblem)));
+    loop {
+        let begun = search::with_room(bytes, || step.take().map(|step| step())).flatten();
+        if begun.is_some() || interrupted() {
+            return Ok(begun);
+        }
+        std::thread::sleep(ASK_AGAIN);
+    }
 }
 
 pub fn berth_of(task: &Task) -> Option<&Arc<Berth>> {

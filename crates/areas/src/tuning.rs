@@ -44,6 +44,9 @@ pub const CATCHING_UP: f64 = 1.5;
 pub const COST_PER_LEAST_GAP: Cost = 50_000;
 /// Paused solvers take about 6 kB a site, and a small one counts as having so many.
 pub const KEPT_SITES_PER_THREAD: usize = 120_000;
+/// What a solver takes before it first looks for a stop, with its text and its checker.
+pub const BYTES_PER_EDGE: usize = 1500;
+pub const ASK_AGAIN: Duration = Duration::from_millis(50);
 pub const LEAST_KEPT_SITES: usize = 5000;
 /// An area begins again for a loss at its borders that passes its own gap, or this part of its cost.
 pub const COST_PER_STAKE: Cost = 5000;

@@ -6,13 +6,13 @@ use crate::heuristic::mended;
 use crate::map::Map;
 use crate::plan::{self, Plan};
 use crate::presolve::Presolver;
-use crate::tuning::{BYTES_PER_EDGE, LONG_NODE};
+use crate::tuning::{BYTES_PER_EDGE, LONG_NODE, TREES_PER_TOLL};
 use rules::Stop;
 use search::{Cheapest, Cost, Failure, Presolved, Solution, Unrounded};
 use std::sync::Arc;
 use std::time::Duration;
 use steiner::Start;
-use steiner::graph::EdgeId;
+use steiner::graph::{EdgeId, TOO_DEAR};
 
 /// Its costs are those of plans, with no tolls. Its solutions do not depend on any plan.
 pub struct Instance {
@@ -84,6 +84,16 @@ impl steiner::Ruled for Instance {
 
     fn admits(&self, edges: &[EdgeId]) -> bool {
         Forest::of_plan(&self.map, edges).is_some()
+    }
+
+    /// A node with capacities makes a group of each site, and that has a toll.
+    fn has_room(&self) -> bool {
+        let (map, file) = (&self.map, &self.map.file);
+        let tolls = (map.site_count() + 2).saturating_sub(file.sites().groups.len()) as Cost;
+        let tree = file
+            .simplest_solution()
+            .map_or(0, |own| own.cost.saturating_sub(search::Instance::offset(&**file)));
+        map.limited.is_empty() || tree.saturating_mul(TREES_PER_TOLL * tolls) < TOO_DEAR
     }
 
     fn bytes_to_start(&self) -> u64 {

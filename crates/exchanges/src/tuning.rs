@@ -68,3 +68,5 @@ pub const LAST_REPORTS: Duration = Duration::from_millis(50);
 pub const PATIENCE: Duration = Duration::from_millis(500);
 /// The relaxation's text, and the plain solver's copy of the graph.
 pub const BYTES_PER_EDGE: u64 = 400;
+/// A toll is up to twenty trees, and a node's tree may be some times dearer than the plain one.
+pub const TREES_PER_TOLL: u64 = 100;

@@ -207,7 +207,7 @@ fn optimum_with_rings(map: &Trenches, records: &mut Records, threads: usize) -> 
         let Record::Rings(RingRecord::Node { code, shift, prices }) = record else {
             return Err(rejection!("it is out of order"));
         };
-        let passed = prices.into_iter().map(|(row, price)| Ok((rings::pass(&model, row)?, price)));
+        let passed = prices.into_iter().map(|(row, price)| Ok((rings::pass(&model, &row)?, price)));
         let bound = rings::bound_by(&model, &code, shift, passed)?;
         Ok(vec![(code, bound)])
     })

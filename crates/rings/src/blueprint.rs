@@ -7,7 +7,8 @@ use proof::format::RingRow;
 use search::{Failure, Solution};
 use serde::{Deserialize, Serialize};
 
-const FORMAT: u8 = 2;
+/// Format 2 differs only in that no set is packed, and 3 is that of the trees' drafts.
+const FORMAT: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 struct Blueprint {
@@ -30,7 +31,7 @@ pub fn encode(program: &Program, best: &Layout, root: &Saved, rounds: u32) -> Re
         best: program.expanded(best).solution(),
         rounds,
         values: values.map(|(column, &value)| (column, value as f32)).collect(),
-        rows: rows.map(|row| (row.passed.row().clone(), row.dual)).collect(),
+        rows: rows.map(|row| (RingRow::clone(&row.packed), row.dual)).collect(),
         basis: root.basis.as_ref().map(basis),
     };
     postcard::to_stdvec(&blueprint).map_err(|error| Failure(error.to_string()))
@@ -38,7 +39,7 @@ pub fn encode(program: &Program, best: &Layout, root: &Saved, rounds: u32) -> Re
 
 pub fn decode(program: &Program, bytes: &[u8]) -> Result<(Layout, Saved, u32), Failure> {
     let read = || {
-        let Blueprint { format: FORMAT, best, rounds, values, rows, basis } =
+        let Blueprint { format: 2 | FORMAT, best, rounds, values, rows, basis } =
             postcard::from_bytes(bytes).ok()?
         else {
             return None;
@@ -48,8 +49,7 @@ pub fn decode(program: &Program, bytes: &[u8]) -> Result<(Layout, Saved, u32), F
             *all.get_mut(column as usize)? = Some(value.into()).filter(|own| (0.0..=1.0).contains(own))?;
         }
         let row = |(row, dual): (_, f64)| {
-            let passed = proof::rings::pass(&program.model, row).ok();
-            Some(Row::new(passed.filter(|_| dual.is_finite() && dual >= 0.0)?, dual))
+            Row::new(&program.model, &row, dual).filter(|_| dual.is_finite() && dual >= 0.0)
         };
         let rows: Vec<_> = rows.into_iter().map(row).collect::<Option<_>>()?;
         let basis = basis.map(|(sides, are_anchored)| {

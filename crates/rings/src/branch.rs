@@ -2,7 +2,7 @@
 
 use crate::findings::Shared;
 use crate::layout::Layout;
-use crate::lp::{Lp, Program, Saved, literals};
+use crate::lp::{Lp, Program, Row, Saved, literals};
 use crate::node::{Bounder, Judge, Verdict};
 use crate::tuning::{SAVED_COLUMNS, SEARCH_TRIALS, WINDOW_SHARE, WINDOW_SIZES};
 use linear::Pseudocosts;
@@ -95,8 +95,7 @@ impl Judge for Checker<'_, '_> {
 
 impl Cursor {
     fn record(&mut self) -> Result<(), Failure> {
-        let (shift, prices) = self.bounder.exact.lp.prices();
-        let prices = prices.into_iter().map(|(row, price)| (row.row().clone(), price)).collect();
+        let (shift, prices) = self.bounder.exact.lp.priced(Row::stated);
         let record = Record::Rings(RingRecord::Node { code: literals(&self.code), shift, prices });
         let bytes = proof::frame::encode(&record).map_err(|error| Failure(error.to_string()))?;
         let proof =

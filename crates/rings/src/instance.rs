@@ -86,6 +86,11 @@ impl steiner::Ruled for Instance {
         Layout::of_edges(&self.map, edges).is_some()
     }
 
+    fn has_room(&self) -> bool {
+        let map = &self.map;
+        !map.is_feasible() || heuristic::simplest(map).or_else(|| heuristic::first(map, &|| false)).is_some()
+    }
+
     fn bytes_to_start(&self) -> u64 {
         BYTES_PER_EDGE * self.map.edges().len() as u64
     }

@@ -6,8 +6,8 @@ use crate::heuristic;
 use crate::layout::Layout;
 use crate::lp::{Exact, Lp, Program, Saved};
 use crate::tuning::{
-    CATCHING_UP, FRACTIONAL, NEARLY_WHOLE, NODE_ROUNDS, NODE_STALL, NODE_STEPS, ROUNDING_LEVELS, Trials,
-    WHOLE,
+    CATCHING_UP, FRACTIONAL, NEARLY_WHOLE, NODE_ROUNDS, NODE_STALL, NODE_STEPS, NOISE_OF_DUALS,
+    ROUNDING_LEVELS, Trials, WHOLE,
 };
 use linear::{Candidate, Pseudocosts, Status};
 use search::{Cost, Decision};
@@ -32,6 +32,18 @@ pub trait Judge {
 /// Whether the LP's bound closes its node.
 fn is_closed(program: &Program, lp: &Lp, judge: &mut dyn Judge) -> bool {
     lp.bound > program.target(judge.cutoff()) && judge.closes(lp)
+}
+
+/// The same once its duals are refined, if it lacks no more than they may have lost. Otherwise they stay as they are.
+fn closes_exactly(program: &Program, lp: &mut Lp, judge: &mut dyn Judge, stop: Stop) -> bool {
+    let cutoff = judge.cutoff() as f64;
+    let loss = (cutoff - lp.bound).abs().max(NOISE_OF_DUALS[0] * cutoff);
+    if loss < 0.1 || loss > NOISE_OF_DUALS[1] * cutoff {
+        return false;
+    }
+    let mut refined = lp.clone();
+    refined.refine(program, loss, stop);
+    judge.closes(&refined).then(|| *lp = refined).is_some()
 }
 
 pub struct Bounder {
@@ -112,7 +124,7 @@ impl Bounder {
         if is_whole || code.len().is_multiple_of(ROUNDING_LEVELS) {
             round_off(program, &mut exact.lp, judge, stop);
             exact.solve(program, program.target(judge.cutoff()), stop);
-            if is_closed(program, &exact.lp, judge) {
+            if is_closed(program, &exact.lp, judge) || closes_exactly(program, &mut exact.lp, judge, stop) {
                 return Verdict::Closed;
             }
         }

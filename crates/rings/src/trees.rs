@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
-/// The first byte of its drafts. The root's have the number before it.
+/// The first byte of its drafts. The root's have other numbers.
 const FORMAT: u8 = 3;
 
 #[derive(Serialize, Deserialize)]

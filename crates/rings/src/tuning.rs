@@ -126,3 +126,6 @@ pub const BYTES_PER_EDGE: u64 = 2_000;
 pub const FREE_VERTICES: u32 = 2000;
 /// A chord that no short search can decide takes a walk of the whole map. Those stop after so many edges in all, or so many walks.
 pub const CHORD_WORK: [usize; 2] = [20_000_000, 10];
+
+/// As shares of the cutoff: what floats lose of a bound at the least, and the most that is put down to them.
+pub const NOISE_OF_DUALS: [f64; 2] = [1e-15, 1e-11];

@@ -1,9 +1,9 @@
 //! A file with a longest route, as the engine sees it.
 
 use crate::blueprint::Blueprint;
-use crate::crew::{Crew, Stop};
+use crate::crew::Crew;
 use crate::forest::Forest;
-use crate::heuristic::{guide_of_edges, repaired};
+use crate::heuristic::{guide_of_edges, repaired_at_once};
 use crate::model::Model;
 use crate::network::Network;
 use crate::plan::{self, Plan};
@@ -54,8 +54,12 @@ impl Instance {
         }
         let threads = thread::available_parallelism().ok().filter(|_| is_country).map_or(1, usize::from);
         let network = Crew::new(threads)?.run(|| Network::new(&file, routes));
-        let shortest = network.is_feasible.then(|| Forest::of_shortest_routes(&network));
-        if shortest.as_ref().is_some_and(|forest| forest.cost(&network) == TOO_DEAR) {
+        let fits = |forest: &Forest| forest.cost(&network) < TOO_DEAR;
+        // The shortest routes may take an edge with a penalty, which cheap ones avoid.
+        let cheap = || Some(repaired_at_once(&network, &vec![0.0; network.links.len()])).filter(fits);
+        let shortest = network.is_feasible.then(|| Forest::of_shortest_routes(&network)).filter(fits);
+        let shortest = shortest.or_else(|| network.is_feasible.then(cheap)?);
+        if network.is_feasible && shortest.is_none() {
             return Err(Failure(
                 "cost overflow: the shortest routes cost 2^60 or more. Use a larger unit".into(),
             ));
@@ -99,7 +103,7 @@ fn mend(network: &Network, start: &Start) -> Forest {
         let held = [false, true]
             .into_iter()
             .filter_map(|or_parallel| Forest::within(network, &start.given, or_parallel));
-        held.fold(repaired(network, &guide, &Stop::default()), |best, other| {
+        held.fold(repaired_at_once(network, &guide), |best, other| {
             std::cmp::min_by_key(best, other, |own| own.cost(network))
         })
     })
@@ -124,6 +128,11 @@ impl steiner::Ruled for Instance {
 
     fn admits(&self, edges: &[EdgeId]) -> bool {
         Forest::of_edges(&self.model.network, edges).is_some()
+    }
+
+    /// Or it would have been refused.
+    fn has_room(&self) -> bool {
+        true
     }
 
     fn bytes_to_start(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use crate::crew::{News, Stop};
 use crate::forest::Forest;
-use crate::heuristic::{Annealing, crossover, rounded};
+use crate::heuristic::{Annealing, crossover, repaired_at_once, rounded};
 use crate::lp::Lp;
 use crate::model::Model;
 use crate::network::Network;
@@ -54,6 +54,8 @@ struct Turn {
     before: Cost,
     /// Whether its starts are drawn from sharpened values.
     is_sharp: bool,
+    /// Whether a life has ended before they were. Drawing them is one long step, which the next must not die in too.
+    is_hasty: bool,
     /// Once they are.
     annealing: Option<Annealing>,
 }
@@ -79,8 +81,7 @@ impl Root {
 
     pub fn resume(&mut self, network: &Network, mut progress: Progress) {
         progress.turn.take_if(|own| own.annealing.as_ref().is_some_and(|own| !own.fits(network)));
-        // Sharpening is one long step, in which the last life may have ended.
-        progress.turn.iter_mut().for_each(|own| own.is_sharp = false);
+        progress.turn.iter_mut().for_each(|own| own.is_hasty = true);
         self.progress = progress;
     }
 
@@ -128,7 +129,7 @@ impl Root {
 
     fn begin_turn(&mut self, network: &Network, is_settled: bool) {
         let (before, is_sharp) = (self.best.cost(network), self.is_slower_than(network, SHARPENING_RISE));
-        self.progress.turn = Some(Turn { is_settled, before, is_sharp, annealing: None });
+        self.progress.turn = Some(Turn { is_settled, before, is_sharp, is_hasty: false, annealing: None });
     }
 
     /// Returns whether the LP has settled.
@@ -184,7 +185,7 @@ impl Root {
     fn improve(&mut self, shift @ &Shift { model, stop, .. }: &Shift, mut turn: Turn) -> Option<Turn> {
         let network = &model.network;
         let Some(annealing) = &mut turn.annealing else {
-            turn.annealing = Some(self.draw(shift, turn.is_sharp));
+            turn.annealing = Some(self.draw(shift, &turn));
             return Some(turn);
         };
         let guide = self.guide.as_ref().unwrap_or(&self.lp.values);
@@ -205,7 +206,8 @@ impl Root {
     }
 
     /// Forests of the guide's own, and now and then the best, as many as there are threads for.
-    fn draw(&mut self, shift @ &Shift { model, floor, stop, .. }: &Shift, is_sharp: bool) -> Annealing {
+    fn draw(&mut self, shift @ &Shift { model, floor, stop, .. }: &Shift, turn: &Turn) -> Annealing {
+        let (is_sharp, is_hasty) = (turn.is_sharp && !turn.is_hasty, turn.is_hasty);
         let (network, turn, guide) =
             (&model.network, self.progress.turns, self.guide.as_ref().unwrap_or(&self.lp.values));
         let (count, seed) = (starts(), search::mix(self.seed) ^ turn << 16);
@@ -215,8 +217,9 @@ impl Root {
             |index: usize| self.lp.clone().sharpened(network, SHARPENING, seed ^ index as u64, stop);
         let (sharp, work): (Vec<_>, Vec<u64>) =
             (0..lps * usize::from(is_sharp)).into_par_iter().with_max_len(1).map(sharpen).unzip();
-        let draw = |index: usize| {
-            rounded(network, sharp.get(index % lps).unwrap_or(guide), seed ^ index as u64, stop)
+        let draw = |index: usize| match is_hasty {
+            true => repaired_at_once(network, guide),
+            false => rounded(network, sharp.get(index % lps).unwrap_or(guide), seed ^ index as u64, stop),
         };
         let mut starts: Vec<_> = (0..count).into_par_iter().with_max_len(1).map(draw).collect();
         let best = starts.iter().fold(self.best.clone(), |best, own| crossover(network, best, own.clone()));

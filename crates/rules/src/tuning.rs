@@ -20,6 +20,8 @@ pub const PRICES_OF_LENGTH: [f64; 5] = [0.002, 0.01, 0.04, 0.15, 0.6];
 pub const GRAFT_DISCOUNT: f64 = 0.9;
 /// Each takes passes over the map. The sites that are still late then get their shortest routes.
 pub const GRAFT_ROUNDS: u32 = 20;
+/// In all the rounds that mend a start. They take about two seconds, at each peer that reads the file.
+pub const LINKS_GRAFTED_AT_ONCE: usize = 8_000_000;
 
 // Annealing
 

@@ -18,6 +18,9 @@ pub trait Ruled: search::Instance {
     /// One that takes no search at all. Only a rule that is hard to keep at all may have none for a file with a plan.
     fn simplest_solution(&self) -> Option<search::Solution>;
 
+    /// Whether its plans and its bounds can be counted in the file's units. They need more room than a plain tree does.
+    fn has_room(&self) -> bool;
+
     /// Whether these edges are a plan that keeps the rule.
     fn admits(&self, edges: &[EdgeId]) -> bool;
 

@@ -53,3 +53,24 @@ fn a_check_does_without_its_workers() {
     // Only those that read the file are needed.
     assert!(refusals(&desk, "check job.stp answer.json --certificate proof --threads 8") <= 2);
 }
+
+/// A limit on memory refuses a stack before it refuses a block, and the work that fails then frees enough for either.
+#[test]
+fn under_a_limit_on_memory_a_refused_thread_is_a_shortage() {
+    let desk = Desk::new();
+    desk.write(
+        "job.stp",
+        crate::certificates::hypercube_costing(9, |from, to| {
+            u64::from(100 + (7 * from * from + 13 * to) % 11)
+        }),
+    );
+    desk.write("sick.c", include_str!("sick_machine.c"));
+    desk.write("few-threads-to-presolve", "");
+    let script = "cc -shared -fPIC -o sick.so sick.c -ldl && ulimit -d 64000000 && \
+        LD_PRELOAD=$PWD/sick.so exec \"$0\" solve job.stp --json --no-save --threads 3 --time-limit 100";
+    let mut command = std::process::Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_gridwise")]).current_dir(desk.path(""));
+    let ran = Ran::from(command.output().unwrap()).exits(3);
+    assert_eq!(ran.answer()["status"], "cancelled");
+    assert!(ran.stderr.contains("the memory was about to run out"), "{}", ran.stderr);
+}

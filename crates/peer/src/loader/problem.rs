@@ -39,6 +39,11 @@ pub trait Problem: Send + Sync {
         None
     }
 
+    /// See [`Ruled::has_room`].
+    fn has_room(&self) -> bool {
+        true
+    }
+
     /// By their places in the file. `None` unless the solution is valid, and costs what it says.
     fn edges(&self, _: &Solution) -> Option<Vec<u32>> {
         None
@@ -136,6 +141,10 @@ impl Problem for WithRule {
 
     fn simplest_solution(&self) -> Option<Solution> {
         self.ruled.simplest_solution()
+    }
+
+    fn has_room(&self) -> bool {
+        self.ruled.has_room()
     }
 
     fn edges(&self, solution: &Solution) -> Option<Vec<u32>> {

@@ -77,7 +77,7 @@ pub fn parse_for_trees(file: &[u8], settings: Settings) -> Read<dyn Problem> {
 
 fn parse_with(
     file: &[u8],
-    mut settings: Settings,
+    settings: Settings,
     again: Option<steiner::Text>,
     is_to_solve: bool,
 ) -> Read<dyn Problem> {
@@ -95,17 +95,25 @@ fn parse_with(
         drop(instance);
         return parse(file, settings.with_assurance(Assurance::Verify), None);
     }
-    match (rule.read)(instance.clone()) {
-        Ok(ruled) => Ok(Arc::new(WithRule { ruled, divides: rule.divides })),
-        Err(failure) => match instance.decimals_for_rule().filter(|_| failure.0.starts_with("cost overflow"))
-        {
-            Some(decimals) if settings.rounding == Some(Rounding::Auto) => {
-                settings.rounding = Some(Rounding::Decimals(decimals));
-                parse_with(file, settings, None, is_to_solve)
-            }
-            Some(decimals) => Err(Failure(format!("{failure}, or round to {decimals} decimals"))),
-            None => Err(failure),
-        },
+    let (places, failure) = match (instance.scale().places, (rule.read)(instance)) {
+        (_, Ok(ruled)) => return Ok(Arc::new(WithRule { ruled, divides: rule.divides })),
+        (places, Err(failure)) => (places, failure),
+    };
+    if !failure.0.starts_with("cost overflow") {
+        return Err(failure);
+    }
+    let with = |decimals: u32| {
+        let mut coarser = settings;
+        coarser.rounding = Some(Rounding::Decimals(decimals));
+        let instance = Instance::parse(file, coarser).ok()?.with_notes(maps::notes(file));
+        Some((decimals, (rule.read)(instance.into()).ok()?))
+    };
+    match (0..places).rev().find_map(with) {
+        Some((_, ruled)) if settings.rounding == Some(Rounding::Auto) => {
+            Ok(Arc::new(WithRule { ruled, divides: rule.divides }))
+        }
+        Some((decimals, _)) => Err(Failure(format!("{failure}. `--round {decimals}` would fit"))),
+        None => Err(failure),
     }
 }
 

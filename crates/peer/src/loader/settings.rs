@@ -100,10 +100,12 @@ impl JobSettings {
             most = untried.end;
         }
         // A stored job keeps the decimals that its `auto` has always meant, so a rule's are written out.
-        if let Some(decimals) = loaded.file().filter(|_| is_auto).and_then(|file| file.decimals_for_rule()) {
+        let cramped = loaded.file().filter(|_| is_auto && !loaded.problem.has_room());
+        for decimals in (0..cramped.map_or(0, |file| file.scale().places)).rev() {
             let coarser = Self { round: Some(decimals.to_string()), ..self.clone() };
-            if let Some(fitting) = read(&coarser)? {
-                (*self, loaded) = (coarser, fitting);
+            if let Some(fitting) = read(&coarser)?.filter(|own| own.problem.has_room()) {
+                *self = coarser;
+                return Ok(fitting);
             }
         }
         Ok(loaded)

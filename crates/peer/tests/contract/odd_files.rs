@@ -141,8 +141,7 @@ fn auto_leaves_each_rule_room() {
             let Ok(local::Outcome::Optimal { best, .. }) = outcome else {
                 panic!("seed {seed}, {rest}: {outcome:?}")
             };
-            let most = if rest.contains("Exchanges") { 16 } else { 14 };
-            assert!((11..most).contains(&best.cost.ilog10()), "seed {seed}, {rest}: {}", best.cost);
+            assert!(best.cost.ilog10() >= 13, "seed {seed}, {rest}: {}", best.cost);
         }
     }
 }
@@ -158,4 +157,54 @@ fn a_protected_city_gets_a_plan_at_once_and_then_a_fair_one() {
     let mut heard = Cheapest::default();
     Rings.open(&text, Assurance::Verify).presolver(0).run(1, &mut heard).unwrap();
     assert!(heard.cutoff() < simplest.cost / 10 * 6, "{} for {}", heard.cutoff(), simplest.cost);
+}
+
+#[test]
+fn a_penalty_on_the_shortest_route_is_no_overflow() {
+    let text =
+        file(3, "E 1 3 1e30;E 1 2 5;E 2 3 6;", "RootP 1;T 3;", "SECTION Routes;Limit 9;L 1;L 2;L 2;END;");
+    assert_optimum(Routes, &text, 11);
+}
+
+#[test]
+fn the_first_plan_with_rings_lays_no_loop() {
+    let text = file(3, "E 1 2 4;E 2 3 5;E 3 1 6;E 2 2 7;", "RootP 1;T 2;", "SECTION Protection;P 2;END;");
+    let first = Rings.ruled(parse(&text, Assurance::Verify)).unwrap().simplest_solution();
+    assert_eq!(first.unwrap().cost, 15);
+}
+
+#[test]
+fn rings_with_costs_of_many_digits_need_no_more_search_than_with_few() {
+    let mut nodes = [0; 2];
+    for seed in 0..20 {
+        let dice = &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed);
+        let ends = (1..=36u32).flat_map(|at| [[at, at % 36 + 1], [at, (at + 5) % 36 + 1]]);
+        let edges = Vec::from_iter(ends.map(|ends| (ends, dice.random_range(1u64 << 50..1 << 53))));
+        let [sites, protected] =
+            ["T", "P"].map(|kind| String::from_iter((1..=18).map(|at| format!("{kind} {};", 2 * at))));
+        for (nodes, shift) in nodes.iter_mut().zip([0, 20]) {
+            let edges =
+                String::from_iter(edges.iter().map(|([a, b], cost)| format!("E {a} {b} {};", cost >> shift)));
+            let text =
+                file(36, &edges, &format!("RootP 1;{sites}"), &format!("SECTION Protection;{protected}END;"));
+            let run = begin(Rings, &text, Assurance::Certify, None);
+            run.finish(Duration::MAX, || run.view().nodes < 2000).unwrap();
+            assert!(crate::optimum(&run, &text, Assurance::Certify).is_some(), "seed {seed}");
+            *nodes += run.view().nodes;
+        }
+    }
+    assert!(nodes[0] <= 2 * nodes[1] + 40, "{nodes:?}");
+}
+
+#[test]
+fn auto_rounds_no_file_that_fits_however_many_penalties_it_has() {
+    let edges = "E 1 2 1.125;E 2 3 2.375;E 3 4 0.625;E 4 1 3.875;E 1 3 1e12;E 2 4 1e12;E 1 3 1e12;E 2 4 1e12;E 1 2 1e12;";
+    let routes = format!("SECTION Routes;Limit 9;{}END;", "L 1;".repeat(9));
+    for rest in [&routes, "SECTION Protection;P 3;END;", "SECTION Exchanges;C 1 2;END;"] {
+        let (text, auto) = (file(4, edges, "RootP 1;RootP 2;T 3;T 4;", rest), Some("auto".into()));
+        let mut settings = JobSettings { round: auto, ..JobSettings::default() };
+        let read = |settings: &JobSettings| Loaded::parse(text.as_bytes(), settings.solver().unwrap());
+        let loaded = read(&settings).and_then(|own| settings.keep_prizes(own, |own| read(own).map(Some)));
+        assert_eq!(loaded.unwrap().rounded_to(), None, "{rest}");
+    }
 }

@@ -7,17 +7,12 @@ use crate::{Checked, Vertex};
 
 /// The sum of its terms is at least `least`.
 pub struct PassedRow {
-    row: RingRow,
     terms: Vec<(u32, i32)>,
     least: i32,
     pub(super) model: u64,
 }
 
 impl PassedRow {
-    pub fn row(&self) -> &RingRow {
-        &self.row
-    }
-
     /// Columns that are not fixed, in rising order, with their factors.
     pub fn terms(&self) -> &[(u32, i32)] {
         &self.terms
@@ -30,12 +25,12 @@ impl PassedRow {
 
 type Terms = Vec<(u32, i64)>;
 
-pub fn pass(model: &Model, row: RingRow) -> Checked<PassedRow> {
-    let (terms, least) = written_out(model, &row)?;
+pub fn pass(model: &Model, row: &RingRow) -> Checked<PassedRow> {
+    let (terms, least) = written_out(model, row)?;
     let small = |number: i64| i32::try_from(number).map_err(|_| rejection!("a row's numbers are too large"));
     let terms =
         terms.into_iter().map(|(column, factor)| Ok((column, small(factor)?))).collect::<Checked<_>>()?;
-    Ok(PassedRow { row, terms, least: small(least)?, model: model.fingerprint })
+    Ok(PassedRow { terms, least: small(least)?, model: model.fingerprint })
 }
 
 fn written_out(model: &Model, row: &RingRow) -> Checked<(Terms, i64)> {

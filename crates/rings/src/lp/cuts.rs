@@ -2,6 +2,7 @@
 
 use super::flow::Flow;
 use super::hinterland::Hinterland;
+use super::runs::packed;
 use crate::Stop;
 use crate::tuning::{FRACTIONAL, SHARED_COLUMNS, VIOLATION};
 use proof::format::RingRow;
@@ -32,7 +33,7 @@ pub fn violated(model: &Model, values: &[f64], seed: u64, stop: Stop) -> (Vec<Ri
 
 type Found = (Vec<(u32, Vec<u32>)>, u64);
 
-/// Sorted sets that less than their sink's demand can enter.
+/// Packed sets that less than their sink's demand can enter.
 fn sets(
     map: &Trenches,
     room: Vec<f64>,
@@ -69,7 +70,7 @@ fn sets(
         let mut flow = network.clone();
         let own = sinks.iter().zip(1..).skip(first).step_by(shards).take_while(|_| !stop());
         let found = own.flat_map(|(&sink, rank)| {
-            flow.feed(sink, rank, demand(sink), &hinterland).into_iter().map(move |set| (sink, set))
+            flow.feed(sink, rank, demand(sink), &hinterland).into_iter().map(move |set| (sink, packed(&set)))
         });
         (found.collect(), flow.work)
     };

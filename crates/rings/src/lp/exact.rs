@@ -104,7 +104,7 @@ impl Exact {
         }
         self.simplex.retain_rows(|place| rows[place].idle_rounds <= SPARE_ROUNDS);
         let gone = rows.extract_if(.., |row| row.idle_rounds > SPARE_ROUNDS);
-        let is_rare = |row: &Row| matches!(row.passed.row(), RingRow::Half { .. });
+        let is_rare = |row: &Row| matches!(*row.packed, RingRow::Half { .. });
         self.shelf.extend(gone.filter(is_rare).map(|row| Row { idle_rounds: 0, dual: 0.0, ..row }));
         self.shelf.drain(..self.shelf.len().saturating_sub(SHELVED_CUTS));
     }

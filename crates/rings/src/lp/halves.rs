@@ -36,7 +36,7 @@ pub fn violated<'a>(
     let (mut kept, mut sums, mut work) = (Vec::new(), Vec::new(), 0);
     for row in rows {
         work += 30;
-        if depth(row.passed.row()) >= HALF_DEPTH {
+        if depth(&row.packed) >= HALF_DEPTH {
             continue;
         }
         let mut sum = Sum {
@@ -99,7 +99,7 @@ fn half<'a>(rows: impl Iterator<Item = &'a Row> + Clone, values: &[f64]) -> Ring
     high.sort_unstable();
     let columns =
         high.chunk_by(|a, b| a == b).filter(|alike| alike.len() % 2 == 1).map(|alike| alike[0]).collect();
-    RingRow::Half { rows: rows.map(|row| row.passed.row().clone()).collect(), columns }
+    RingRow::Half { rows: rows.map(|row| row.stated()).collect(), columns }
 }
 
 struct System {

@@ -56,16 +56,11 @@ impl Program {
             }
             rows.extend(arcs.iter().flat_map(|&arc| [RingRow::Held(arc), RingRow::Used(arc)]));
         }
-        let passed =
-            rows.into_iter().map(|row| proof::rings::pass(&model, row).expect("a local row is valid"));
+        let passed = rows.into_iter().map(|row| Row::new(&model, &row, 0.0).expect("a local row is valid"));
         let may_bind =
             |row: &PassedRow| row.terms().iter().map(|term| term.1.min(0)).sum::<i32>() < row.least();
         let mut keys = FxHashSet::default();
-        let pool = passed
-            .filter(may_bind)
-            .map(|row| Row::new(row, 0.0))
-            .filter(|row| keys.insert(row.key))
-            .collect();
+        let pool = passed.filter(|row| may_bind(&row.passed)).filter(|row| keys.insert(row.key)).collect();
         let mut prices = Vec::from_iter(map.edges().iter().map(|edge| edge.1).filter(|&cost| cost > 0));
         prices.sort_unstable();
         // Without the dearest, which may only say that a road is closed.

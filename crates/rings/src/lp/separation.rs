@@ -35,8 +35,7 @@ impl Lp {
     }
 
     fn passed(&self, program: &Program, found: Vec<RingRow>) -> Vec<Row> {
-        let pass =
-            |row| Row::new(proof::rings::pass(&program.model, row).expect("a separated row is valid"), 0.0);
+        let pass = |row| Row::new(&program.model, &row, 0.0).expect("a separated row is valid");
         let is_violated = |row: &Row| row.slack(&self.values) < -VIOLATION;
         match self.values.len() > SHARED_COLUMNS && rayon::current_thread_index().is_some() {
             true => found.into_par_iter().map(pass).filter(is_violated).collect(),

@@ -99,6 +99,7 @@ impl Lp {
     pub(super) fn evaluate(&mut self, program: &Program) {
         self.reduced.clone_from(&program.costs);
         self.bound = 0.0;
+        self.rows.iter_mut().for_each(|row| row.correction = 0.0);
         for row in self.rows.iter().filter(|row| row.dual > 0.0) {
             self.bound += row.dual * f64::from(row.passed.least());
             for &(column, factor) in row.passed.terms() {
@@ -133,11 +134,17 @@ impl Lp {
 
     /// The duals as whole numbers, and how many of their bits are fractions.
     pub fn prices(&self) -> (u8, Vec<(&PassedRow, u64)>) {
+        self.priced(|row| &*row.passed)
+    }
+
+    /// The same, each with something of its row.
+    pub fn priced<'a, T>(&'a self, of_row: impl Fn(&'a Row) -> T) -> (u8, Vec<(T, u64)>) {
         let most = self.rows.iter().map(|row| row.dual).fold(1.0, f64::max);
         let shift = (62.0 - most.log2()).clamp(0.0, 24.0) as u8;
-        let prices =
-            self.rows.iter().map(|row| (&*row.passed, (row.dual * f64::from(1 << shift)).round() as u64));
-        (shift, prices.filter(|&(_, price)| price > 0).collect())
+        let whole = |dual: f64| (dual * f64::from(1 << shift)).round();
+        let price = |row: &Row| (whole(row.dual) as u64).saturating_add_signed(whole(row.correction) as i64);
+        let prices = self.rows.iter().map(|row| (row, price(row)));
+        (shift, prices.filter(|&(_, price)| price > 0).map(|(row, price)| (of_row(row), price)).collect())
     }
 
     /// What the checker makes of its duals at the root.

@@ -67,7 +67,7 @@ fn no_prices_on_any_rows_show_more_than_the_optimum() {
         let file = proof::Instance::parse(map.file().as_bytes()).unwrap();
         let model = &Model::new(file.rings().unwrap());
         let rows = Vec::from_iter(
-            (0..200).filter_map(|_| proof::rings::pass(model, random_row(model, &mut rng)).ok()),
+            (0..200).filter_map(|_| proof::rings::pass(model, &random_row(model, &mut rng)).ok()),
         );
         let best = climb(model, &rows, optimum);
         assert!(best <= optimum, "seed {seed}: {best} is above {optimum}");

@@ -4,14 +4,15 @@ use super::rounding::share;
 use crate::crew::Stop;
 use crate::forest::Forest;
 use crate::network::{FAR, Frontier, Link, LinkId, NONE, Network, Vertex};
-use crate::tuning::{GRAFT_DISCOUNT, GRAFT_ROUNDS, PRICES_OF_LENGTH};
+use crate::tuning::{GRAFT_DISCOUNT, PRICES_OF_LENGTH};
 use rayon::prelude::*;
 use std::cmp::Reverse;
 
 /// For each vertex, the last link and the length of a route.
 type Routes = Vec<(LinkId, i64)>;
 
-pub fn graft(network: &Network, mut forest: Forest, guide: &[f64], stop: &Stop) -> Forest {
+/// The sites that are still late after so many `rounds` get their shortest routes.
+pub fn graft(network: &Network, mut forest: Forest, guide: &[f64], rounds: u32, stop: &Stop) -> Forest {
     let totals = network.links.iter().filter(|link| link.tail != NONE);
     let (cost, length) =
         totals.fold((1.0, 1.0), |sum, link| (sum.0 + link.cost as f64, sum.1 + f64::from(link.length)));
@@ -26,7 +27,7 @@ pub fn graft(network: &Network, mut forest: Forest, guide: &[f64], stop: &Stop) 
             break;
         }
         late.sort_by_key(|&site| Reverse(lateness(site)));
-        let is_hasty = round >= GRAFT_ROUNDS || stop.is_set();
+        let is_hasty = round >= rounds || stop.is_set();
         let (to_lay, is_wanted) = (costs_to_lay(network, &forest, guide), ways_to(network, &late));
         let priced =
             |&price: &f64| cheapest_routes(network, &to_lay, (&late, &is_wanted), price * cost / length);

@@ -32,29 +32,6 @@ impl Instance {
         self.next_decimals(self.decimals_lost_to_penalties())
     }
 
-    /// Fewer decimals, if the file's rule needs more room than a plain tree does.
-    pub fn decimals_for_rule(&self) -> Option<u32> {
-        /// The duals of routes and rings are floats, and must give a plan's last unit.
-        const ROOM_OF_FLOATS: u64 = 10u64.pow(13);
-        /// A node with capacities makes a group of each site, whose toll is up to twenty trees.
-        const ROOM_OF_TOLLS: u64 = TOO_DEAR / 100;
-        let sites =
-            (self.graph.terminals().len() + self.sites.prizes.len()).saturating_sub(self.sites.groups.len());
-        let room = match &self.exchanges {
-            _ if self.routes.is_some() || !self.protected.is_empty() => ROOM_OF_FLOATS,
-            Some(terms) if !terms.capacities.is_empty() => ROOM_OF_TOLLS / (sites as u64 + 2),
-            _ => return None,
-        };
-        // A rule may force a plan off a tree that is nearly free. A penalty says nothing of that, so the median stands for all.
-        let mut costs =
-            Vec::from_iter(self.graph.edges().iter().map(|edge| edge.cost).filter(|&cost| cost > 0));
-        let middle = costs.len().checked_sub(1)? / 2;
-        let usual = costs.select_nth_unstable(middle).1.saturating_mul(self.graph.vertex_count() as u64);
-        let tree = self.model.fallback()?.cost.saturating_sub(self.model.offset);
-        let (excess, places) = (tree.max(usual) / room, self.scale().places);
-        Some(places.saturating_sub(excess.checked_ilog10()? + 1)).filter(|&fewer| fewer < places)
-    }
-
     fn next_decimals(&self, more: Option<u32>) -> std::ops::Range<u32> {
         let places = self.scale().places;
         places + 1..(places + more.unwrap_or(0)).min(self.costs.finest.places) + 1
