@@ -27,6 +27,7 @@ pub struct Customer {
     was_served: bool,
     /// In metres, rounded up, if it was too far.
     long_route: Option<u32>,
+    is_protected: bool,
 }
 
 /// Of one file.
@@ -71,6 +72,7 @@ impl Customer {
                 .flag("served")?
                 .then(|| fields.text(&["served_at", "site"]).unwrap_or_default()),
             premises: count(&fields, &["premises"]).unwrap_or(1),
+            is_protected: fields.flag("protect") == Some(true),
             is_at_start: route == Some(0.0),
             is_exchange: fields.flag("source") == Some(true),
             exchange: fields.text(&["exchange"]),
@@ -156,7 +158,7 @@ pub fn mark(
             false => dark[file].contains(end),
         };
         let mut fed = Vec::new();
-        let long_routes = Vec::from_iter(own.iter().map(|site| site.long_route));
+        let rules = Vec::from_iter(own.iter().map(|site| (site.long_route, site.is_protected)));
         let (earlier, is_served): (Vec<_>, Vec<_>) = own
             .into_iter()
             .map(|Customer { identity, served_at, premises, exchange, was_served: is_older, .. }| {
@@ -171,7 +173,8 @@ pub fn mark(
             .unzip();
         let pairs = connect(sites, &earlier, |twin| is_served[twin])?;
         for &[site, twin] in pairs.iter().filter(|own| is_served[own[1]]) {
-            sites[site].built_route = sites[site].built_route.max(long_routes[twin]);
+            sites[site].built_route = sites[site].built_route.max(rules[twin].0);
+            sites[site].was_protected |= rules[twin].1;
         }
         if loads.are_needed {
             loads.add(sites, fed, &pairs);
@@ -190,7 +193,7 @@ fn mark_opened(
     let has_terms = sites.iter().any(|site| site.opening().is_some() || site.capacity.is_some());
     let numbers = Vec::from_iter((0..sites.len()).filter(|&own| has_terms && sites[own].is_source));
     let start = |((geometry, cable), status): (&(Geometry, Feature), &Status)| {
-        Start::of(&cable.attributes.fields(), status, |_| Some(geometry.parts[0][0]))
+        Start::of(&cable.attributes.fields(), status, Some(geometry.parts[0][0]))
     };
     let told = |((cables, statuses), earlier): ((&Vec<_>, &Vec<_>), &mut Earlier)| Told {
         listed: std::mem::take(&mut earlier.exchanges),

@@ -66,11 +66,11 @@ impl Listed {
 }
 
 impl Start {
-    /// `place` is asked where the exchange with an id is.
-    pub fn of(cable: &Fields, status: &Status, place: impl Fn(&str) -> Option<Position>) -> Option<Self> {
+    /// `at` is where the cable begins.
+    pub fn of(cable: &Fields, status: &Status, at: Option<Position>) -> Option<Self> {
         (is_of_plan(cable) && !is_dropped(cable)).then_some(())?;
         let id = cable.text(&["exchange"]).filter(|id| cable.text(&["from"]).as_ref() == Some(id))?;
-        Some(Self { at: place(&id)?, id, is_built: !matches!(status, Status::Absent(_)) })
+        Some(Self { at: at?, id, is_built: !matches!(status, Status::Absent(_)) })
     }
 }
 

@@ -19,7 +19,6 @@ use crate::read::site::{Demand, FORGONE_NOTE, Site};
 use crate::read::sites::Sites;
 use crate::read::table::{DecimalMark, Rival, Table};
 use crate::read::tags::status::{self, Cable};
-use crate::towns::earlier::Earlier;
 use crate::towns::network::{Network, Town};
 use crate::towns::{examples, lines, propose, routes};
 use crate::{Budget, ImportError, limits};
@@ -190,8 +189,7 @@ impl Import<'_> {
         if let Some(ImportError(doubt)) = signs.doubt_of_axes.as_ref().filter(|_| drawn.is_empty()) {
             return Err(ImportError(doubt.clone()));
         }
-        let (mut built, mut earlier) = (0, Earlier::default());
-        let mut plans = Plans::default();
+        let (mut built, mut plans) = (0, Plans::default());
         for existing in &self.existing {
             let mut table = Table::read(existing, Form::EXISTING, Purpose::Cables, &self.hints, reader)?;
             check_place(&table, network, signs)?;
@@ -208,8 +206,7 @@ impl Import<'_> {
                 setting,
                 budget,
             )?;
-            earlier.add(&table);
-            let passes = Arc::new(plans.add(existing, (&table, &statuses), &network.towns, reader));
+            let passes = Arc::new(plans.add(existing, (&table, &statuses), &network.towns, reader)?);
             words.notes.extend(routes::leave_out_unbuilt(&mut table, statuses));
             let cables = routes::read_existing(&table, network, &mut words.notes)?.into_iter();
             drawn.extend(cables.map(|cable| lines::Drawn { passes: Some(passes.clone()), ..cable }));
@@ -225,20 +222,14 @@ impl Import<'_> {
             let notes = lines::add(network, drawn, routes::MOST_DECIMAL_PLACES);
             words.notes.extend(notes.map_err(|fault| ImportError::in_file(file, fault))?);
         }
-        let built = plans.finish(&words.exchanges, &network.towns)?;
-        let served = earlier.served(network, &built.served);
-        words.build_on(built, served, network)
+        let built = plans.finish(&words.exchanges)?;
+        words.build_on(built, network)
     }
 }
 
 impl Words {
     /// An opening is paid once. Where there are capacities, built customers stay connected and count against them.
-    fn build_on(
-        &mut self,
-        built: Built,
-        served: Vec<usize>,
-        network: &mut Network,
-    ) -> Result<(), ImportError> {
+    fn build_on(&mut self, built: Built, network: &mut Network) -> Result<(), ImportError> {
         self.openings.retain(|&(town, ..)| !built.open.contains(&(town as usize - 1)));
         for ((town, exchange), load) in self.exchanges.iter().zip(built.loads).filter(|own| own.1 > 0) {
             if let Some(capacity) = self.terms.capacities.get_mut(town) {
@@ -246,7 +237,7 @@ impl Words {
                 *self.stated.load.get_or_insert(0) += u64::from(load);
             }
         }
-        for town in served {
+        for town in built.earlier.served(network) {
             let (demand, number) = (&mut network.towns[town].demand, town as u32 + 1);
             self.legend.push(Entry::WasServed(number));
             if let Some(Demand::Prize(revenue)) = demand

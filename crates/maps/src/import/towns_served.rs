@@ -1,127 +1,170 @@
-//! What earlier plans between towns say of the [exchanges](super::exchanges).
+//! What earlier plans between towns say of their customers, and of the [exchanges](super::exchanges).
 
 use super::customers::dark_ends;
 use super::exchanges::{self, Fed, Found, Listed, Start, Told};
 use super::existing::sites_of_plan;
 use crate::earth::{self, Position};
-use crate::hashing::{HashMap, HashSet};
-use crate::join::Crowded;
-use crate::plan::twins::{self, Identity};
-use crate::read::gis::{Dataset, Feature, PREMISES_BEYOND, Reader, is_dropped, is_of_plan};
+use crate::hashing::HashMap;
+use crate::join::{Crowded, Index};
+use crate::plan::twins::{self, Identity, SAME_METRES};
+use crate::read::gis::{Dataset, Fields, PREMISES_BEYOND, Reader, is_dropped, is_of_plan};
 use crate::read::kinds::Status;
+use crate::read::sheet::columns::{FROM, TO};
 use crate::read::site::Site;
 use crate::read::table::Table;
+use crate::towns::earlier::Earlier;
+use crate::towns::lines::REACH_METRES;
 use crate::towns::network::Town;
 use indexmap::IndexMap;
 use std::collections::BTreeSet;
 
-/// A town at which a plan's built cable ends.
+/// Where a plan's cables meet.
 #[derive(Default)]
 struct End {
+    /// The town that is there now.
+    town: Option<usize>,
     at: Option<Position>,
-    premises: f64,
     exchange: Option<String>,
-    /// These two are by its plan's towns. One with no premises is in no cable's count.
-    is_served: bool,
+    /// The premises beyond the cables that leave it, and beyond those that enter it.
+    beyond: [Option<f64>; 2],
+    /// Those that are served here.
+    premises: f64,
     was_served: bool,
 }
 
-/// File by file.
 #[derive(Default)]
 pub struct Plans {
+    earlier: Earlier,
+    /// These two go file by file. The ends are those of the customers that are no towns to serve now.
     told: Vec<Told>,
-    ends: Vec<IndexMap<String, End>>,
+    unlisted: Vec<IndexMap<String, End>>,
 }
 
 pub struct Built {
-    /// These two are towns.
+    pub earlier: Earlier,
+    /// They are towns.
     pub open: BTreeSet<usize>,
-    pub served: BTreeSet<usize>,
     /// For each exchange, the premises of its customers that are no towns to serve now.
     pub loads: Vec<u32>,
 }
 
+/// Finds a plan's towns among today's.
+struct Finder<'a> {
+    towns: &'a [Town],
+    by_id: HashMap<&'a str, usize>,
+    index: Index<usize>,
+}
+
+impl<'a> Finder<'a> {
+    fn new(towns: &'a [Town]) -> Self {
+        let by_id = towns.iter().map(|town| &*town.id).zip(0..).collect();
+        Self {
+            towns,
+            by_id,
+            index: Index::new(towns.iter().map(|town| [town.position; 2]).zip(0..)).for_wide_searches(),
+        }
+    }
+
+    /// By its place, since an id may be only a row's number. One that keeps its id may have been surveyed anew.
+    fn town(&self, id: &str, at: Option<Position>) -> Result<Option<usize>, Crowded> {
+        let namesake = self.by_id.get(id).copied();
+        let Some(at) = at else { return Ok(namesake) };
+        let metres = |town: usize| earth::metres(self.towns[town].position, at);
+        let near =
+            self.index.around(at, SAME_METRES)?.into_iter().filter(|&town| metres(town) <= SAME_METRES);
+        let nearest = near.min_by_key(|&town| ((10.0 * metres(town)) as u32, Some(town) != namesake, town));
+        Ok(nearest.or(namesake.filter(|&town| metres(town) <= REACH_METRES)))
+    }
+
+    /// With its place, which is that town's if there is one.
+    fn place(&self, id: &str, at: Option<Position>) -> Result<(Option<usize>, Option<Position>), Crowded> {
+        let town = self.town(id, at)?;
+        Ok((town, town.map(|town| self.towns[town].position).or(at)))
+    }
+}
+
 impl Plans {
-    /// A plan's town is where the town with its id is now, if there is one. Returns the towns that it lists at their places.
+    /// Returns the towns that it lists. A file that is no plan adds nothing.
     pub fn add(
         &mut self,
         file: &Dataset,
         (table, statuses): (&Table, &[Status]),
         towns: &[Town],
         reader: Reader,
-    ) -> BTreeSet<usize> {
-        if table.rows.first().is_some_and(|row| !is_of_plan(&table.fields(row))) {
-            return BTreeSet::new();
+    ) -> Result<BTreeSet<usize>, Crowded> {
+        let is_of_a_plan = |cable: Fields| is_of_plan(&cable) || cable.text(PREMISES_BEYOND).is_some();
+        if !table.rows.is_empty() && !table.rows.iter().any(|row| is_of_a_plan(table.fields(row))) {
+            return Ok(BTreeSet::new());
         }
-        let places = HashMap::from_iter(towns.iter().map(|town| (&*town.id, town.position)));
-        let (mut told, mut ends) = (Told::default(), IndexMap::<_, End>::new());
+        let (finder, mut told, mut ends) = (Finder::new(towns), Told::default(), IndexMap::<_, End>::new());
         for (row, status) in table.rows.iter().zip(statuses) {
             let (cable, line) = (table.fields(row), row.geometry.as_ref().and_then(|own| own.parts.first()));
             let beyond = cable.text(PREMISES_BEYOND).and_then(|own| own.parse::<f64>().ok());
             let Some(beyond) = beyond.filter(|_| !is_dropped(&cable)) else { continue };
-            let [first, last] = [line.and_then(|own| own.first()), line.and_then(|own| own.last())];
-            told.starts.extend(Start::of(&cable, status, |id| places.get(id).or(first).copied()));
-            for (column, at, sign) in [("from", first, -1.0), ("to", last, 1.0)] {
-                let Some(id) = cable.text(&[column]) else { continue };
-                let at = places.get(&*id).or(at).copied();
-                let end = ends.entry(id).or_default();
-                (end.at, end.exchange) = (at, cable.text(&["exchange"]));
-                end.premises += sign * beyond;
+            let places = [line.and_then(|own| own.first()), line.and_then(|own| own.last())];
+            for (side, column) in [FROM, TO].into_iter().enumerate() {
+                let id = table.cell(row, column).text;
+                let (town, at) = finder.place(id, places[side].copied())?;
+                let end = ends.entry(id.to_owned()).or_default();
+                (end.town, end.at, end.exchange) = (town, at, cable.text(&["exchange"]));
+                *end.beyond[side].get_or_insert(0.0) += beyond;
+                told.starts.extend(Start::of(&cable, status, at.filter(|_| side == 0)));
             }
         }
-        // A trunk also counts the premises of phases that were left out, so a plan's towns know better.
-        let listed = sites_of_plan(file, reader);
-        ends.values_mut().filter(|_| !listed.is_empty()).for_each(|end| end.premises = 0.0);
+        // A trunk also counts the premises of phases that were left out, and not a mast's. So a plan's towns know better.
+        let (listed, mut known) = (sites_of_plan(file, reader), BTreeSet::new());
         for feature in &listed {
-            let town = feature.attributes.fields();
-            let Some(id) = twins::id(&town).filter(|_| !is_dropped(&town)) else { continue };
-            if let Some(mut exchange) = Listed::of(feature) {
-                exchange.identity.at = places.get(&*id).copied().unwrap_or(exchange.identity.at);
+            let fields = feature.attributes.fields();
+            let Some(id) = twins::id(&fields).filter(|_| !is_dropped(&fields)) else { continue };
+            let point = feature.geometry.as_ref().ok().and_then(Option::as_ref).map(|own| own.parts[0][0]);
+            let (town, at) = finder.place(&id, point)?;
+            known.extend(town);
+            if let Some((mut exchange, at)) = Listed::of(feature).zip(at) {
+                exchange.identity.at = at;
                 told.listed.push(exchange);
             } else if let Some(end) =
-                ends.get_mut(&id).filter(|_| town.text(&["status"]).as_deref() == Some("served"))
+                ends.get_mut(&id).filter(|_| fields.text(&["status"]).as_deref() == Some("served"))
             {
-                end.premises = town.text(&["premises"]).and_then(|own| own.parse().ok()).unwrap_or(1.0);
-                end.is_served = true;
-                end.was_served = town.flag("was_served") == Some(true);
+                self.earlier.listed.extend(town);
+                end.premises = fields.text(&["premises"]).and_then(|own| own.parse().ok()).unwrap_or(1.0);
+                end.was_served = fields.flag("was_served") == Some(true);
+            }
+        }
+        for end in ends.values_mut().filter(|_| listed.is_empty()) {
+            end.premises = end.beyond[1].unwrap_or(0.0) - end.beyond[0].unwrap_or(0.0);
+            let Some(town) = end.town else { continue };
+            for (sum, own) in self.earlier.ends.entry(town).or_default().iter_mut().zip(end.beyond) {
+                *sum = sum.iter().copied().chain(own).reduce(|one, other| one + other);
             }
         }
         let dark = dark_ends(table.rows.iter().map(|row| table.fields(row)), statuses);
-        ends.retain(|id, end| (end.is_served || end.premises > 0.0) && !dark.contains(id));
+        let is_unlisted = |end: &End| end.town.is_none_or(|town| towns[town].demand.is_none());
+        ends.retain(|id, end| end.premises > 0.0 && is_unlisted(end) && !dark.contains(id));
         self.told.push(told);
-        self.ends.push(ends);
-        let place = |town: &Feature| {
-            Some(earth::key(earth::to_centimetres(town.geometry.as_ref().ok()?.as_ref()?.parts[0][0])))
-        };
-        let known = HashSet::from_iter(listed.iter().filter_map(place));
-        (0..towns.len())
-            .filter(|&town| known.contains(&earth::key(earth::to_centimetres(towns[town].position))))
-            .collect()
+        self.unlisted.push(ends);
+        Ok(known)
     }
 
     /// Each of the `exchanges` comes with its town.
-    pub fn finish(self, exchanges: &[(usize, Site)], towns: &[Town]) -> Result<Built, Crowded> {
+    pub fn finish(self, exchanges: &[(usize, Site)]) -> Result<Built, Crowded> {
         let found = Found::new(&Vec::from_iter(exchanges.iter().map(|own| &own.1)), &self.told)?;
         let open = exchanges.iter().zip(&found.is_open).filter(|own| *own.1).map(|own| own.0.0).collect();
-        let identity = |town: &Town| Identity { id: Some(town.id.clone()), name: None, at: town.position };
-        let now = Vec::from_iter(towns.iter().take_while(|_| !self.ends.is_empty()).map(identity));
-        let (mut served, mut unlisted) = (BTreeSet::new(), Vec::new());
-        for (file, ends) in self.ends.into_iter().enumerate() {
-            let placed = |(id, end): (String, End)| {
-                Some((Identity { id: Some(id), name: None, at: end.at? }, Some(end)))
+        let customers = |(file, ends): (usize, IndexMap<String, End>)| {
+            let fed = |(id, End { at, premises, exchange, was_served: is_older, .. })| {
+                let identity = Identity { id: Some(id), name: None, at: at? };
+                Some(Fed {
+                    identity,
+                    premises: premises as u32,
+                    exchange: found.called(exchange.as_ref(), file)?,
+                    is_older,
+                })
             };
-            let (earlier, mut ends): (Vec<_>, Vec<_>) = ends.into_iter().filter_map(placed).unzip();
-            for [town, twin] in twins::find(&now, &earlier)? {
-                served.extend(ends[twin].as_ref().filter(|end| end.is_served).map(|_| town));
-                ends[twin].take_if(|_| towns[town].demand.is_some());
-            }
-            let fed = |(identity, end): (Identity, Option<End>)| {
-                let End { premises, exchange, was_served: is_older, .. } = end?;
-                let exchange = found.called(exchange.as_ref(), file)?;
-                Some(Fed { identity, premises: premises as u32, exchange, is_older })
-            };
-            unlisted.push(earlier.into_iter().zip(ends).filter_map(fed).collect());
-        }
-        Ok(Built { open, served, loads: exchanges::loads(exchanges.len(), unlisted)? })
+            ends.into_iter().filter_map(fed).collect()
+        };
+        let loads = exchanges::loads(
+            exchanges.len(),
+            self.unlisted.into_iter().enumerate().map(customers).collect(),
+        )?;
+        Ok(Built { earlier: self.earlier, open, loads })
     }
 }

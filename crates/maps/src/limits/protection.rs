@@ -127,6 +127,14 @@ fn bridges(draft: &Draft) -> Result<(Vec<usize>, BTreeSet<usize>), ImportError> 
         gates[vertex as usize] = if is_gate { Some(vertex) } else { gates[map.tail(arc) as usize] };
     }
     let before = |gate: u32| gates[map.tail(walk.by[gate as usize]?) as usize];
+    // Built cable offers drops that its plan did not have. A site that the plan protected need not move to one.
+    let sites = draft.legend.iter().filter_map(Entry::site).filter(|site| site.was_protected);
+    let settled = BTreeSet::from_iter(sites.filter_map(|site| Some(site.vertex? as usize - 1)));
+    let is_built = |drop: usize| {
+        let end = draft.edges[drop].ends[1];
+        let onward = walk.by[end].filter(|_| tips.contains_key(&end)).map(|arc| arc as usize / 2);
+        [drop].into_iter().chain(onward).all(|edge| draft.units(&draft.edges[edge].cost) == 0)
+    };
     let (mut exposed, mut side_drops) = (Vec::new(), BTreeSet::new());
     for &site in &draft.protected {
         let drops = map.arcs_from(site as u32).iter().filter(|_| draft.groups.contains(&site));
@@ -135,10 +143,12 @@ fn bridges(draft: &Draft) -> Result<(Vec<usize>, BTreeSet<usize>), ImportError> 
         let is_behind = |gate: Option<u32>, other: Option<u32>| {
             std::iter::successors(Some(gate), |gate| gate.map(before)).skip(1).any(|earlier| earlier == other)
         };
-        side_drops.extend(
-            drops.iter().filter(|own| drops.iter().any(|other| is_behind(own.1, other.1))).map(|own| own.0),
-        );
-        if gates[site].is_some() || !drops.is_empty() && drops.iter().all(|own| own.1.is_some()) {
+        let is_aside = |own: &&(usize, _)| drops.iter().any(|other| is_behind(own.1, other.1));
+        let (kept, aside): (Vec<&(usize, _)>, Vec<_>) =
+            drops.iter().filter(is_aside).partition(|own| settled.contains(&site) && is_built(own.0));
+        side_drops.extend(aside.into_iter().map(|own| own.0));
+        let has_a_ring = drops.iter().any(|own| own.1.is_none() && (kept.is_empty() || is_built(own.0)));
+        if gates[site].is_some() || !drops.is_empty() && !has_a_ring {
             exposed.push(site);
         }
     }

@@ -281,7 +281,8 @@ impl Bill {
             }
             _ => return,
         };
-        if let Some(revenue) = revenue {
+        // No plan wins an exchange.
+        if let Some(revenue) = revenue.filter(|_| count.sites > 0) {
             takings.count.add(count);
             takings.revenue += &revenue;
         }

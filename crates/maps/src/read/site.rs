@@ -80,6 +80,9 @@ pub struct Site {
     /// The metres of its route in an earlier plan that served it though it was too far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub built_route: Option<u32>,
+    /// Whether an earlier plan gave it its protection.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub was_protected: bool,
     /// Whether it is to be served whatever that costs.
     #[serde(rename = "required", default, skip_serializing_if = "Not::not")]
     pub is_required: bool,

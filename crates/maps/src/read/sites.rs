@@ -234,6 +234,7 @@ impl Reading<'_> {
             fed_by: None,
             is_kept: false,
             load: 0,
+            was_protected: false,
             built_route: None,
             may_be_connected: false,
             revenue: text(REVENUE).map(|_| self.revenue(row)).transpose()?,

@@ -4,10 +4,13 @@ use super::forcing::set_demand;
 use super::origin;
 use super::routes::{place, vertex};
 use crate::amounts::decimal;
+use crate::earth::Position;
 use crate::error::quote;
+use crate::join::{Crowded, NEAR_METRES};
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
 use crate::model::stated::Stated;
+use crate::plan::twins::{self, Identity};
 use crate::read::site::{Demand, Site};
 use crate::{ImportError, earth, limits};
 use api::Decimal;
@@ -58,6 +61,7 @@ pub fn change_along_roads(sites: &mut Vec<Site>, stated: &Stated, text: &str) ->
         });
     }
     let number = known.unwrap_or(sites.len() - 1);
+    at.iter().try_for_each(|&at| leave_the_built_place(sites, number, at))?;
     let site = &mut sites[number];
     site.at = at.or(site.at);
     if known.is_some() && at.is_some() && split(text).is_none() {
@@ -67,13 +71,37 @@ pub fn change_along_roads(sites: &mut Vec<Site>, stated: &Stated, text: &str) ->
     if site.at.is_none() && demand.is_some() {
         return Err(ImportError(format!("{} has no place; give it as ID@LAT,LON", quote(id))));
     }
+    // One that is left out keeps its `required` too, for when it is back.
+    let stays_an_exchange = site.opening_cost.is_some() && matches!(demand, None | Some(Demand::Root));
     (site.stays, site.is_unwanted, site.is_source) =
         (demand.is_some(), demand.is_none(), demand == Some(Demand::Root));
-    site.is_required = demand == Some(Demand::Required);
+    site.is_required = demand == Some(Demand::Required) || (site.is_required && stays_an_exchange);
     if let Some(Demand::Prize(revenue)) = demand {
         site.revenue = Some(revenue);
     }
     Ok(format!("{} {words}", site.name))
+}
+
+/// What an earlier plan built and paid for stays where it is, if an import would take the site at its new place for another.
+fn leave_the_built_place(sites: &mut [Site], number: usize, at: Position) -> Result<(), Crowded> {
+    let site = &mut sites[number];
+    let Some(old) = site.at else { return Ok(()) };
+    let [now, then] =
+        [at, old].map(|at| [Identity { id: Some(site.id.clone()), name: Some(site.name.clone()), at }]);
+    site.is_connected &= !site.is_source || earth::is_within(old, at, NEAR_METRES);
+    if !twins::find(&now, &then)?.is_empty() {
+        return Ok(());
+    }
+    site.is_connected &= site.is_source;
+    (site.may_be_connected, site.was_protected, site.built_route, site.load) = (false, false, None, 0);
+    let (id, exchange, premises) = (site.id.clone(), site.fed_by.take(), site.premises());
+    for other in sites {
+        other.fed_by.take_if(|own| **own == *id);
+        if exchange.as_deref() == Some(&other.id) {
+            other.load = other.load.saturating_add(premises);
+        }
+    }
+    Ok(())
 }
 
 /// Of the sites that were `left_out`, and have come within reach. The old cost has nothing for them.

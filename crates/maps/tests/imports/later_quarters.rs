@@ -1,6 +1,6 @@
 //! An earlier plan is more than free cable: it has opened exchanges, and put customers on them.
 
-use crate::town::{Solved, Town, dataset, layer, lines, point};
+use crate::town::{Solved, Town, dataset, degrees, layer, lines, point};
 use gridwise_maps::{Budget, Import, TooFar};
 use serde_json::{Value, json};
 
@@ -152,4 +152,50 @@ fn a_plans_cable_meets_no_town_that_it_passed_by() {
     };
     let first = plan(Vec::new());
     assert_eq!(served(&plan(vec![dataset(&first.geopackage)])), "b");
+}
+
+#[test]
+fn towns_are_known_by_their_places_and_an_exchange_is_never_won() {
+    let hub = point([0.0, 0.0], json!({"source": 1, "opening_cost": 50, "revenue": 7000}));
+    let mast = point([100.0, 0.0], json!({"premises": 0, "revenue": 3000}));
+    let old = [hub, mast, point([200.0, 0.0], json!({"revenue": 9000}))];
+    for plan in BOTH {
+        let first = plan(&[&old], None);
+        assert_eq!([first.billed("revenue won", "revenue"), first.billed("total", "income")], [12_000.0; 2]);
+        let next = plan(&[&[point([1900.0, 0.0], json!({"revenue": 1}))], &old], Some(&first));
+        assert_eq!((next.cost, next.billed("revenue won", "revenue")), (1.0, 0.0));
+    }
+}
+
+#[test]
+fn what_a_variant_moves_away_leaves_its_connection_and_its_opening_behind() {
+    let x = exchange("x", 0.0, json!({"opening_cost": 700, "capacity": 3, "required": 1}));
+    let sites = [x, house("a", 100.0, 9000), house("b", 200.0, 9000)];
+    let town = |sites: &[Value], earlier| Town {
+        tariffs: Some("class,price\nconnection,500\n*,1"),
+        ..street(&[sites], earlier)
+    };
+    let first = town(&sites, None).plan();
+    let next = town(&sites, Some(&first)).plan();
+    for (number, id) in [(0, "x"), (1, "a")] {
+        for east in [2.0, 50.0, 1500.0].map(|own| own + 100.0 * number as f64) {
+            let (mut moved, [longitude, latitude]) = (sites.clone(), degrees([east, 10.0]));
+            moved[number]["geometry"]["coordinates"] = json!([longitude, latitude]);
+            let variant = next.what_if(json!({"site": [format!("{id}@{latitude},{longitude}")]}));
+            variant.assert_costs(town(&moved, Some(&first)).plan().cost);
+        }
+    }
+}
+
+#[test]
+fn a_site_that_was_protected_up_to_a_dead_end_keeps_its_built_drop() {
+    let ring = [[0.0, 0.0], [300.0, 0.0], [300.0, 300.0], [0.0, 300.0], [0.0, 0.0]];
+    let roads = lines(&[&ring, &[[300.0, 0.0], [340.0, 0.0], [340.0, 50.0]]]);
+    let sites =
+        layer([point([0.0, 100.0], json!({"source": 1})), point([335.0, 45.0], json!({"protect": 1}))]);
+    let town = Town { roads, sites, ..Town::default() };
+    let first = Town { rules: gridwise_maps::Rules { drops: 1, ..town.rules }, ..town.clone() }.plan();
+    let next = Town { existing: Some(first.geopackage), ..town }.plan();
+    next.assert_costs(0.0);
+    assert_eq!(next.those("kind", "site")[1]["exposed"], true);
 }

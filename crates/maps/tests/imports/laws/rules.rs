@@ -78,10 +78,11 @@ fn a_variant_costs_what_an_import_with_its_change_does() {
             (vec!["s2=source", "s2=serve"], map.clone()),
         ];
         if map.routes.is_none() || !map.rules.contains(&Rule::Opening) {
-            cases.push((vec!["s1=skip", "s1=source"], map.with(1, json!({"required": 0}))));
-            cases.push((vec!["s3=source", "s0=skip", "s1=skip", "s1=source", "s0=source", "s3=skip"], {
-                map.with(0, json!({"required": 0})).with(1, json!({"required": 0}))
-            }));
+            cases.push((vec!["s1=skip", "s1=source"], map.clone()));
+            cases.push((
+                vec!["s3=source", "s0=skip", "s1=skip", "s1=source", "s0=source", "s3=skip"],
+                map.clone(),
+            ));
         }
         let (mut more, new) = (map.clone(), format!("n@{}", place([290.0, 100.0])));
         more.sites.push(point([290.0, 100.0], json!({"id": "n", "serve": 1, "required": 1})));
