@@ -31,12 +31,12 @@ fn changed(file: &str, changes: &[&str]) -> Result<String, String> {
 #[test]
 fn the_rules_combine_as_the_manual_says() {
     let page = include_str!("../../../../../docs/reference/combining.md");
-    let rows = page.lines().filter(|line| line.starts_with("| ")).skip(1).take(RULES.len());
+    let rows = page.lines().filter(|line| line.starts_with("| ")).skip(1).take(RULES.len() - 1);
     let table = Vec::from_iter(rows.map(|row| Vec::from_iter(row.split('|').skip(2).map(str::trim))));
     let place = |rule| RULES.iter().position(|own| *own == rule).unwrap();
     for rules @ [one, other] in pairs().filter(|own| own[0] != own[1]) {
         let is_refused = REFUSED.contains(&rules);
-        assert_eq!(table[place(other)][place(one)], if is_refused { "no" } else { "yes" }, "{rules:?}");
+        assert_eq!(table[place(other) - 1][place(one)], if is_refused { "no" } else { "yes" }, "{rules:?}");
         let is_for_towns = !rules.contains(&Rule::Reach) && !rules.contains(&Rule::Transit);
         for is_of_roads in [true, !is_for_towns] {
             let mut map = Map::new(2, rules, is_of_roads);
