@@ -6,6 +6,7 @@ Class 1. Fixed.
 
 **Cause.** The business case skipped exchanges, but the row `revenue won` and the curve did not.
 
-**Fix.** No figure counts it, as the optimum never did.
+**Fix.** The business case counts it too, and an exchange that an earlier plan had open is `was_served`.
+To count it nowhere was tried first. Then `--site ID=source` loses that site's revenue, and its margin cannot be compared.
 
-**Tests.** `towns_are_known_by_their_places_and_an_exchange_is_never_won`, in `maps`.
+**Tests.** `towns_are_known_by_their_places_and_an_exchange_is_won_once`, in `maps`.

@@ -8,4 +8,4 @@ Class 1. Fixed.
 
 **Fix.** A plan's towns are read where it has them, and all are matched by place.
 
-**Tests.** `towns_are_known_by_their_places_and_an_exchange_is_never_won`, in `maps`.
+**Tests.** `towns_are_known_by_their_places_and_an_exchange_is_won_once`, in `maps`.

@@ -190,7 +190,7 @@ fn mark_opened(
     statuses: &[Vec<Status>],
     earlier: &mut [Earlier],
 ) -> Result<(Vec<usize>, Found), Crowded> {
-    let has_terms = sites.iter().any(|site| site.opening().is_some() || site.capacity.is_some());
+    let has_terms = sites.iter().any(Site::has_a_past);
     let numbers = Vec::from_iter((0..sites.len()).filter(|&own| has_terms && sites[own].is_source));
     let start = |((geometry, cable), status): (&(Geometry, Feature), &Status)| {
         Start::of(&cable.attributes.fields(), status, Some(geometry.parts[0][0]))
@@ -202,7 +202,8 @@ fn mark_opened(
     let files = Vec::from_iter(cables.iter().zip(statuses).zip(earlier).filter(|_| has_terms).map(told));
     let found = Found::new(&Vec::from_iter(numbers.iter().map(|&own| &sites[own])), &files)?;
     for (&number, &is_open) in numbers.iter().zip(&found.is_open) {
-        sites[number].is_connected = is_open && sites[number].opening().is_some();
+        let site = &mut sites[number];
+        site.is_connected = is_open && (site.opening().is_some() || site.revenue.is_some());
     }
     Ok((numbers, found))
 }

@@ -113,7 +113,10 @@ impl Found {
                     .into_iter()
                     .flatten()
                     .filter(|own| earth::is_within(own.at, *at, WALL_METRES));
-                let is_paid = own.map(|own| own.is_built).max().unwrap_or(opening_cost.is_some());
+                let is_paid = own
+                    .map(|own| own.is_built)
+                    .max()
+                    .unwrap_or(opening_cost.is_some() || site.opening().is_none());
                 found.is_open[number] |= is_paid && places[number].metres(*at) <= NEAR_METRES;
             }
             for Listed { identity, .. } in file.listed.iter().filter(|own| own.is_open) {

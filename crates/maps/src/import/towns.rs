@@ -48,7 +48,7 @@ struct Words {
     terms: Terms,
     /// The exchanges that cost something to open, each with that and whether it is required.
     openings: Vec<(u32, Amount, bool)>,
-    /// If any exchange has an opening cost or a capacity: all of them, each with its town.
+    /// If earlier plans matter to any exchange: all of them, each with its town.
     exchanges: Vec<(usize, Site)>,
     stated: Stated,
 }
@@ -139,7 +139,7 @@ impl Import<'_> {
             words.openings.extend(town.opening().map(|cost| (vertex, cost.clone(), town.is_required)));
             words.legend.extend(town.is_required.then_some(Entry::Required(vertex)));
         }
-        if !words.openings.is_empty() || !words.terms.capacities.is_empty() {
+        if all.iter().any(Site::has_a_past) {
             words.exchanges = all
                 .iter()
                 .enumerate()
@@ -231,6 +231,8 @@ impl Words {
     /// An opening is paid once. Where there are capacities, built customers stay connected and count against them.
     fn build_on(&mut self, built: Built, network: &mut Network) -> Result<(), ImportError> {
         self.openings.retain(|&(town, ..)| !built.open.contains(&(town as usize - 1)));
+        let won = self.exchanges.iter().filter(|own| own.1.revenue.is_some() && built.open.contains(&own.0));
+        self.legend.extend(won.map(|own| Entry::WasServed(own.0 as u32 + 1)));
         for ((town, exchange), load) in self.exchanges.iter().zip(built.loads).filter(|own| own.1 > 0) {
             if let Some(capacity) = self.terms.capacities.get_mut(town) {
                 *capacity = limits::room(&exchange.name, *capacity, load)?;

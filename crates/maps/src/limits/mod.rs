@@ -3,6 +3,7 @@
 //! Before they are imposed a draft has the user's own graph and terms, and afterwards what a solver is to be told.
 //! To lift them is the exact reverse (journal/lifting-a-rule.md).
 
+mod built_drops;
 mod edits;
 mod exchanges;
 mod lookup;

@@ -1,9 +1,9 @@
 //! Protected sites. In a file each edge is a trench of its own, and a bridge of the map is exempt. This makes that true
 //! of the ground, and finds the sites that lie behind such a bridge.
 
-use super::edits;
 use super::lookup::{count_sites, marks, remove_notes};
 use super::trenches::part;
+use super::{built_drops, edits};
 use crate::join::TOUCH_METRES;
 use crate::model::draft::Draft;
 use crate::model::legend::Entry;
@@ -64,6 +64,7 @@ pub fn impose(draft: &mut Draft, is_written: bool) -> Result<Vec<String>, Import
 /// Returns how many metres of line have given way to another.
 fn one_edge_for_each_trench(draft: &mut Draft) -> Result<f64, ImportError> {
     if draft.recipe().is_some() {
+        built_drops::part(draft);
         edits::add(draft, seats(draft));
     }
     part(draft, &trenches(draft)?)

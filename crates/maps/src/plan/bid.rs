@@ -89,8 +89,8 @@ impl Bid {
     /// Any of a plan's, as with the next two.
     pub fn add_sites(&mut self, sites: &[Row]) {
         self.sums.gather(sites, |sums, site| {
-            let is_won = site.cell("status").as_deref() == Some("served")
-                && [WAS_SERVED, "source"].iter().all(|name| site.flag(name) != Some(true));
+            let is_won =
+                site.cell("status").as_deref() == Some("served") && site.flag(WAS_SERVED) != Some(true);
             if is_won {
                 let (premises, revenue) = (count(site, "premises"), amount(site, "revenue"));
                 sums.book(site, |own| own.0.add(premises, revenue.as_ref()));

@@ -281,8 +281,7 @@ impl Bill {
             }
             _ => return,
         };
-        // No plan wins an exchange.
-        if let Some(revenue) = revenue.filter(|_| count.sites > 0) {
+        if let Some(revenue) = revenue {
             takings.count.add(count);
             takings.revenue += &revenue;
         }
@@ -394,7 +393,7 @@ impl Bill {
             rows.push(fields.with("count", count));
         }
         rows.push(part("total", Scope::Whole, &self.total));
-        if self.earlier.count.sites > 0 {
+        if self.earlier.count.sites > 0 || self.earlier.revenue != Amount::default() {
             let revenue = decimal(&self.earlier.revenue).filter(|_| self.has_revenues());
             rows.push(self.earlier.count.onto(row("served before")).with("revenue", revenue));
         }

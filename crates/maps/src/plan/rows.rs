@@ -289,7 +289,10 @@ fn town_fields(town: &Town, is_connected: bool, status: &str) -> Fields {
         .with("capacity", town.capacity)
         .with("required", town.is_required.then_some(true))
         .with("premises", serve.then(|| town.premises()))
-        .with(WAS_SERVED, (town.was_served && serve && !town.is_source).then_some(true))
+        .with(
+            WAS_SERVED,
+            (town.was_served && serve && (!town.is_source || town.revenue.is_some())).then_some(true),
+        )
 }
 
 fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
@@ -306,7 +309,7 @@ fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
         .with("required", site.is_required.then_some(true))
         .with("premises", site.premises())
         .with(TOO_FAR, site.is_too_far.then_some(true))
-        .with(WAS_SERVED, (site.is_connected && !site.is_source).then_some(true));
+        .with(WAS_SERVED, (site.is_connected && (!site.is_source || site.revenue.is_some())).then_some(true));
     let fields = with_its_sites(with_all(fields, of_tree), &site.attributes.fields());
     Row { polyline: site.at.into_iter().collect(), fields: fields.tight() }
 }

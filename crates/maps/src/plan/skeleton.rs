@@ -76,7 +76,7 @@ impl Atlas {
             let Some(node) = feed.node_of(stop) else { continue };
             skeleton.joints[node].premises += stop.premises;
             skeleton.joints[node].cost += stop.fee.map_or(0.0, float);
-            if !stop.was_served && !stop.is_source {
+            if !stop.was_served {
                 skeleton.market.add(stop.premises, revenue.as_ref());
             }
             skeleton.sites += usize::from(!stop.is_source);

@@ -138,6 +138,11 @@ impl Site {
             .filter(|own| self.is_source && !self.is_connected && **own != Amount::default())
     }
 
+    /// Whether it is an exchange of which it matters what earlier plans did with it.
+    pub fn has_a_past(&self) -> bool {
+        self.opening().is_some() || (self.is_source && (self.capacity.is_some() || self.revenue.is_some()))
+    }
+
     /// What a plan forgoes by leaving it out, if it may.
     pub fn prize(&self) -> Option<&Amount> {
         self.revenue.as_ref().filter(|_| !self.is_required && !self.is_kept && !self.is_source)

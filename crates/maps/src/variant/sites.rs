@@ -148,7 +148,11 @@ pub fn change_in_graph(draft: &mut Draft, stated: &Stated, text: &str) -> Result
     }
     let was_served =
         draft.legend.iter().any(|entry| matches!(entry, Entry::WasServed(own) if *own == number));
-    if was_served && !draft.terms.capacities.is_empty() && demand != Some(Demand::Required) {
+    if was_served
+        && draft.demands.get(&site) != Some(&Demand::Root)
+        && !draft.terms.capacities.is_empty()
+        && demand != Some(Demand::Required)
+    {
         return Err(ImportError(format!(
             "an earlier plan served {}, so it counts against a `capacity`; import it with its new terms",
             draft.name(site)

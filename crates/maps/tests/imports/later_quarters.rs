@@ -155,13 +155,13 @@ fn a_plans_cable_meets_no_town_that_it_passed_by() {
 }
 
 #[test]
-fn towns_are_known_by_their_places_and_an_exchange_is_never_won() {
+fn towns_are_known_by_their_places_and_an_exchange_is_won_once() {
     let hub = point([0.0, 0.0], json!({"source": 1, "opening_cost": 50, "revenue": 7000}));
     let mast = point([100.0, 0.0], json!({"premises": 0, "revenue": 3000}));
     let old = [hub, mast, point([200.0, 0.0], json!({"revenue": 9000}))];
     for plan in BOTH {
         let first = plan(&[&old], None);
-        assert_eq!([first.billed("revenue won", "revenue"), first.billed("total", "income")], [12_000.0; 2]);
+        assert_eq!([first.billed("revenue won", "revenue"), first.billed("total", "income")], [19_000.0; 2]);
         let next = plan(&[&[point([1900.0, 0.0], json!({"revenue": 1}))], &old], Some(&first));
         assert_eq!((next.cost, next.billed("revenue won", "revenue")), (1.0, 0.0));
     }
@@ -198,4 +198,19 @@ fn a_site_that_was_protected_up_to_a_dead_end_keeps_its_built_drop() {
     let next = Town { existing: Some(first.geopackage), ..town }.plan();
     next.assert_costs(0.0);
     assert_eq!(next.those("kind", "site")[1]["exposed"], true);
+}
+
+#[test]
+fn a_protected_site_on_a_side_road_keeps_its_built_drop_to_the_ring() {
+    let ring =
+        [[0.0, 0.0], [500.0, 0.0], [1000.0, 0.0], [1000.0, 500.0], [600.0, 500.0], [0.0, 500.0], [0.0, 0.0]];
+    let roads = lines(&[&ring, &[[500.0, 0.0], [600.0, 100.0], [600.0, 500.0]]]);
+    let protected = [[540.0, 40.0], [1010.0, 250.0]].map(|at| point(at, json!({"protect": 1, "id": at[1]})));
+    let sites = layer([point([0.0, 0.0], json!({"source": 1}))].into_iter().chain(protected));
+    let town = Town { roads, sites, tariffs: Some("class,price\ndrop,30\n*,50"), ..Town::default() };
+    let first = town.plan();
+    assert!(first.billed("drop", "metres") > 49.0);
+    let next = Town { existing: Some(first.geopackage), ..town }.plan();
+    next.assert_costs(0.0);
+    next.what_if(json!({"tariff": ["*=60"]})).assert_costs(0.0);
 }
