@@ -8,6 +8,7 @@ Class 1. Fixed.
 
 **Fix.** A site that an earlier plan served as too far may keep that plan's `route_metres`, rounded up, and a metre more.
 The first try measured its shortest route without the built cable. That failed, since the new drop ends at a corner which the cable shares with its road.
+The second granted that route to every such site, and the outside test kept one of 2,830 m with a new exchange 230 m away. Now the site must still be too far, or its route at most 1.1 times the sum of its shortest and 200 m. A note counts these sites.
 
 **Cost.** Such a route may be over 1.1 times today's shortest. It takes the plan's sites, and not its cables alone.
 

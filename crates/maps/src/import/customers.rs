@@ -198,6 +198,12 @@ fn mark_opened(
     let told = |((cables, statuses), earlier): ((&Vec<_>, &Vec<_>), &mut Earlier)| Told {
         listed: std::mem::take(&mut earlier.exchanges),
         starts: cables.iter().zip(statuses).filter_map(start).collect(),
+        feeding: earlier
+            .customers
+            .iter()
+            .filter(|own| !own.is_exchange)
+            .filter_map(|own| own.exchange.clone())
+            .collect(),
     };
     let files = Vec::from_iter(cables.iter().zip(statuses).zip(earlier).filter(|_| has_terms).map(told));
     let found = Found::new(&Vec::from_iter(numbers.iter().map(|&own| &sites[own])), &files)?;

@@ -2,7 +2,7 @@
 
 use crate::ImportError;
 use crate::earth::{self, Position};
-use crate::hashing::HashMap;
+use crate::hashing::{HashMap, HashSet};
 use crate::join::{Crowded, Index, NEAR_METRES};
 use crate::plan::twins::{self, Identity, SAME_METRES};
 use crate::read::gis::{Feature, Fields, Shape, is_dropped, is_of_plan};
@@ -19,6 +19,8 @@ pub struct Listed {
     pub identity: Identity,
     is_open: bool,
     opening_cost: Option<Amount>,
+    /// Whether it is opened in any case, or by a phase that may have no money left for cable.
+    needs_no_cable: bool,
 }
 
 /// Where a plan's cable leaves an exchange.
@@ -33,6 +35,8 @@ pub struct Start {
 pub struct Told {
     pub listed: Vec<Listed>,
     pub starts: Vec<Start>,
+    /// The ids of the exchanges that its served sites name.
+    pub feeding: HashSet<String>,
 }
 
 /// A plan's site that has been connected.
@@ -52,6 +56,11 @@ pub struct Found {
     by_id: Vec<HashMap<String, usize>>,
 }
 
+/// A row's number tells nothing apart.
+fn are_named_apart(one: &str, other: &str) -> bool {
+    one != other && !twins::may_be_a_rows_number(one) && !twins::may_be_a_rows_number(other)
+}
+
 impl Listed {
     pub fn of(feature: &Feature) -> Option<Self> {
         let fields = feature.attributes.fields();
@@ -59,6 +68,7 @@ impl Listed {
         let point = feature.geometry.as_ref().ok()?.as_ref().filter(|own| own.shape == Shape::Point)?;
         Some(Self {
             identity: Identity::of(&fields, point.parts[0][0]),
+            needs_no_cable: fields.flag("required") == Some(true) || fields.text(&["phase"]).is_some(),
             is_open: fields.text(&["status"]).as_deref() == Some("served"),
             opening_cost: fields.text(&["opening_cost", "opening_co"]).and_then(|own| Amount::parse(&own)),
         })
@@ -97,11 +107,11 @@ impl Found {
         for (file, by_id) in files.iter().zip(&mut found.by_id) {
             let earlier = Vec::from_iter(file.listed.iter().map(|own| own.identity.clone()));
             for [number, twin] in twins::find(&now, &earlier)? {
-                let (site, Listed { identity: Identity { id, at, .. }, is_open, opening_cost }) =
+                let (site, Listed { identity: Identity { id, at, .. }, is_open, opening_cost, .. }) =
                     (exchanges[number], &file.listed[twin]);
                 let Some(id) = id.as_ref().filter(|_| *is_open) else { continue };
                 // One plot may be offered in several sizes.
-                if *id != site.id
+                if are_named_apart(id, &site.id)
                     && opening_cost.is_some()
                     && site.opening().is_some_and(|own| Some(own) != opening_cost.as_ref())
                 {
@@ -113,10 +123,10 @@ impl Found {
                     .into_iter()
                     .flatten()
                     .filter(|own| earth::is_within(own.at, *at, WALL_METRES));
-                let is_paid = own
-                    .map(|own| own.is_built)
-                    .max()
-                    .unwrap_or(opening_cost.is_some() || site.opening().is_none());
+                // One that has lost its cables and its customers was in a part that was not built.
+                let is_bare = file.listed[twin].needs_no_cable || file.feeding.contains(id);
+                let is_paid_bare = site.opening().is_none() || (opening_cost.is_some() && is_bare);
+                let is_paid = own.map(|own| own.is_built).max().unwrap_or(is_paid_bare);
                 found.is_open[number] |= is_paid && places[number].metres(*at) <= NEAR_METRES;
             }
             for Listed { identity, .. } in file.listed.iter().filter(|own| own.is_open) {
@@ -171,9 +181,13 @@ impl Loads {
     /// `pairs` are of a site and its place among the `customers`.
     pub fn add(&mut self, sites: &mut [Site], mut customers: Vec<Option<Fed>>, pairs: &[[usize; 2]]) {
         for &[site, twin] in pairs {
-            if let Some(fed) =
-                customers[twin].take().filter(|fed| fed.is_older || sites[site].fed_by.is_none())
-            {
+            // A shop may open in a block of flats.
+            let is_it = |fed: &mut Fed| {
+                let is_another = |id: &String| are_named_apart(id, &sites[site].id);
+                fed.premises == sites[site].premises() || !fed.identity.id.iter().any(is_another)
+            };
+            let fed = customers[twin].take_if(is_it);
+            if let Some(fed) = fed.filter(|fed| fed.is_older || sites[site].fed_by.is_none()) {
                 sites[site].fed_by = Some(sites[self.exchanges[fed.exchange]].id.as_str().into());
             }
         }

@@ -7,7 +7,7 @@ use crate::earth::{self, Position};
 use crate::hashing::HashMap;
 use crate::join::{Crowded, Index};
 use crate::plan::twins::{self, Identity, SAME_METRES};
-use crate::read::gis::{Dataset, Fields, PREMISES_BEYOND, Reader, is_dropped, is_of_plan};
+use crate::read::gis::{Dataset, Fields, PREMISES_BEYOND, Reader, Shape, is_dropped, is_of_plan};
 use crate::read::kinds::Status;
 use crate::read::sheet::columns::{FROM, TO};
 use crate::read::site::Site;
@@ -112,7 +112,8 @@ impl Plans {
             }
         }
         // A trunk also counts the premises of phases that were left out, and not a mast's. So a plan's towns know better.
-        let (listed, mut known) = (sites_of_plan(file, reader), BTreeSet::new());
+        let (mut listed, mut known) = (sites_of_plan(file, reader), BTreeSet::new());
+        listed.retain(|own| own.shape() == Some(Shape::Point));
         for feature in &listed {
             let fields = feature.attributes.fields();
             let Some(id) = twins::id(&fields).filter(|_| !is_dropped(&fields)) else { continue };
@@ -122,10 +123,9 @@ impl Plans {
             if let Some((mut exchange, at)) = Listed::of(feature).zip(at) {
                 exchange.identity.at = at;
                 told.listed.push(exchange);
-            } else if let Some(end) =
-                ends.get_mut(&id).filter(|_| fields.text(&["status"]).as_deref() == Some("served"))
-            {
-                self.earlier.listed.extend(town);
+            } else if fields.text(&["status"]).as_deref() == Some("served") {
+                self.earlier.listed.extend(town.filter(|_| ends.is_empty() || ends.contains_key(&id)));
+                let Some(end) = ends.get_mut(&id) else { continue };
                 end.premises = fields.text(&["premises"]).and_then(|own| own.parse().ok()).unwrap_or(1.0);
                 end.was_served = fields.flag("was_served") == Some(true);
             }

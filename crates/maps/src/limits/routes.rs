@@ -17,6 +17,9 @@ const RULE: &str = "No route from an exchange is over";
 const TOO_FAR: &str = "Sites that are too far for that";
 /// A plan's cable may measure so many millimetres more once it is imported.
 const ROUNDING: u32 = 1000;
+/// Drops to built cable save about so many at most. A site that has come further within the limit has a new way, and must take it.
+const SHORTCUT: u64 = 200_000;
+const AS_BUILT: &str = "Of those, the sites that may keep the longer route of an earlier plan";
 
 pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportError> {
     if !draft.legend.iter().any(|entry| matches!(entry, Entry::Geographic)) {
@@ -46,10 +49,14 @@ pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportErro
             _ => stranded.push(site),
         }
     }
-    if limit.too_far == Some(TooFar::Serve) {
-        for (site, route) in built_routes(draft).into_iter().filter(|own| own.1 > most + ROUNDING) {
-            allowances.entry(site).and_modify(|own| *own = route.max(*own)).or_insert(route);
+    let mut as_built = Vec::new();
+    for (site, route) in if limit.too_far == Some(TooFar::Serve) { built_routes(draft) } else { Vec::new() } {
+        let least = shortest.to(site).unwrap_or(0);
+        let is_due = least > most.into() || u64::from(route) <= (least + SHORTCUT) * 11 / 10;
+        if is_due && route > allowances.get(&site).map_or(most + ROUNDING, |&own| own) {
+            allowances.insert(site, route);
             fates.insert(site, Fate::Served);
+            as_built.push(site);
         }
     }
     if let Some(longest) = stranded.iter().filter_map(|&site| shortest.to(site)).max() {
@@ -66,7 +73,10 @@ pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportErro
             longest.div_ceil(1000)
         )));
     }
-    let notes = notes(draft, limit, &fates);
+    let mut notes = notes(draft, limit, &fates);
+    as_built.sort_unstable();
+    as_built.dedup();
+    notes.extend((!as_built.is_empty()).then(|| format!("{AS_BUILT}: {}.", count_sites(draft, &as_built))));
     fates.iter().filter(|own| *own.1 == Fate::LeftOut).for_each(|own| _ = draft.demands.remove(own.0));
     if !allowances.is_empty() {
         bypass(draft, &mut fates);
@@ -95,7 +105,7 @@ pub fn lift(draft: &mut Draft) -> Result<Option<Limit>, ImportError> {
         ));
     }
     edits::undo(draft, |entry| matches!(entry, Entry::MaxRoute(_) | Entry::TooFar(..)));
-    remove_notes(draft, &[RULE, TOO_FAR]);
+    remove_notes(draft, &[RULE, TOO_FAR, AS_BUILT]);
     Ok(limit)
 }
 

@@ -132,6 +132,12 @@ fn a_site_that_was_too_far_keeps_its_built_route() {
     let first = town.plan();
     first.assert_costs(570.0);
     Town { existing: Some(first.geopackage), ..town }.plan().assert_costs(0.0);
+
+    let (old, far) = ([exchange("x", 0.0, json!({}))], [point([1800.0, 10.0], json!({}))]);
+    let limited = |town| Town { max_route: Some(1000.0), too_far: Some(TooFar::Serve), ..town };
+    let first = limited(street(&[&old, &far], None)).plan();
+    let next = limited(street(&[&old, &far, &[exchange("y", 2000.0, json!({}))]], Some(&first))).plan();
+    assert_eq!(next.cost.round(), 210.0);
 }
 
 #[test]
@@ -156,7 +162,7 @@ fn a_plans_cable_meets_no_town_that_it_passed_by() {
 
 #[test]
 fn towns_are_known_by_their_places_and_an_exchange_is_won_once() {
-    let hub = point([0.0, 0.0], json!({"source": 1, "opening_cost": 50, "revenue": 7000}));
+    let hub = point([0.0, 0.0], json!({"source": 1, "opening_cost": 50, "required": 1, "revenue": 7000}));
     let mast = point([100.0, 0.0], json!({"premises": 0, "revenue": 3000}));
     let old = [hub, mast, point([200.0, 0.0], json!({"revenue": 9000}))];
     for plan in BOTH {
@@ -213,4 +219,59 @@ fn a_protected_site_on_a_side_road_keeps_its_built_drop_to_the_ring() {
     let next = Town { existing: Some(first.geopackage), ..town }.plan();
     next.assert_costs(0.0);
     next.what_if(json!({"tariff": ["*=60"]})).assert_costs(0.0);
+}
+
+#[test]
+fn a_plans_layers_between_towns_say_what_all_of_it_does() {
+    let x = [exchange("x", 0.0, json!({"capacity": 1}))];
+    let first = towns(&[&x, &[house("a", 100.0, 9000)]], None);
+    let [cables, listed] = ["cable", "town"].map(|kind| only(&first, |own| own["kind"] == kind));
+    let sites = layer([x[0].clone(), house("b", 300.0, 9000)]);
+    for existing in [vec![dataset(&cables)], vec![dataset(&cables), dataset(&listed)]] {
+        let import = Import { towns: Some(dataset(&sites)), existing, ..Import::default() };
+        assert_eq!(served(&Solved::new(import.run(&Budget::unlimited()).unwrap().file)), "");
+    }
+}
+
+#[test]
+fn a_load_outlasts_a_new_number_a_new_price_and_a_new_neighbour() {
+    let x = |cost: u32| [point([0.0, 10.0], json!({"source": 1, "capacity": 10, "opening_cost": cost}))];
+    let site =
+        |id, east, premises| [point([east, 10.0], json!({"id": id, "premises": premises, "revenue": 9000}))];
+    let first = street(&[&x(500), &site("block", 200.0, 8)], None).plan();
+    let next = street(&[&site("shop", 200.0, 3), &site("house", 300.0, 1), &x(510)], Some(&first)).plan();
+    assert_eq!((&*served(&next), next.billed("opening", "cost")), ("house", 0.0));
+}
+
+#[test]
+fn an_exchange_whose_part_was_deleted_from_its_plan_is_not_paid_for() {
+    let both = [("w", 0.0), ("e", 2000.0)].map(|(id, east)| exchange(id, east, json!({"opening_cost": 70})));
+    let town = street(&[&both, &[house("a", 100.0, 9000), house("b", 1900.0, 9000)]], None);
+    let existing = Some(only(&town.plan(), |own| own["exchange"] != "e" || own["source"] == true));
+    assert_eq!(Town { existing, ..town }.plan().billed("opening", "cost"), 70.0);
+}
+
+/// `w` feeds `a`. Next quarter `e` has room for `b`, which lies beside the cable between those two.
+fn beside_a_full_exchanges_cable(lists_a: bool) -> Solved {
+    let w = [exchange("w", 0.0, json!({"capacity": 1}))];
+    let (a, e) = ([house("a", 1500.0, 9000)], [exchange("e", 2000.0, json!({"capacity": 1}))]);
+    let first = street(&[&w, &a], None).plan();
+    street(&[&w, &e, &a[..usize::from(lists_a)], &[house("b", 500.0, 9000)]], Some(&first)).plan()
+}
+
+#[test]
+fn no_exchange_takes_the_cable_of_anothers_customers() {
+    let next = beside_a_full_exchanges_cable(false);
+    known::fails("an-exchange-takes-an-unlisted-customers-cable", "it runs over", || {
+        assert_eq!(served(&next), "", "it runs over the cable that feeds `a`");
+    });
+}
+
+#[test]
+fn a_plan_says_so_if_it_moves_a_built_customer_to_another_exchange() {
+    let next = beside_a_full_exchanges_cable(true);
+    known::fails("a-built-customer-changes-its-exchange-unsaid", "it was moved", || {
+        let is_said = next.map["notes"].to_string().contains("another exchange");
+        assert!(next.those("site", "a")[0]["exchange"] == "w" || is_said, "it was moved unsaid");
+    });
 }
