@@ -275,3 +275,13 @@ fn a_plan_says_so_if_it_moves_a_built_customer_to_another_exchange() {
         assert!(next.those("site", "a")[0]["exchange"] == "w" || is_said, "it was moved unsaid");
     });
 }
+
+#[test]
+fn a_ring_that_is_built_needs_no_second_drop_to_its_exchange() {
+    let roads = lines(&[&[[0.0, 0.0], [300.0, 0.0], [300.0, 300.0], [0.0, 300.0], [0.0, 0.0]]]);
+    let sites =
+        layer([point([10.0, -10.0], json!({"source": 1})), point([320.0, 200.0], json!({"protect": 1}))]);
+    let town = Town { roads, sites, ..Town::default() };
+    let next = Town { existing: Some(town.plan().geopackage), ..town }.plan();
+    known::fails("a-built-ring-digs-at-its-exchange", "it digs", || assert_eq!(next.cost, 0.0, "it digs"));
+}
