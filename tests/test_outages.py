@@ -5,13 +5,14 @@ import os
 import random
 import signal
 import socket
+import subprocess
 import threading
 import time
 
 import gridwise
 import networkx as nx
 import pytest
-from conftest import eventually
+from conftest import eventually, known_bug
 from conftest import gridwise as run
 from proxy import Proxy
 from test_lines import ONE_EDGE, star
@@ -40,6 +41,12 @@ class Line(Proxy):
 def bulky(path, size):
     path.write_bytes(b"# " + random.Random(str(path.name)).randbytes(size).hex().encode() + b"\n" + ONE_EDGE)
     return path
+
+
+def endless():
+    graph, draw = nx.hypercube_graph(9), random.Random(1)
+    nx.set_edge_attributes(graph, {edge: draw.randrange(100, 111) for edge in graph.edges}, "weight")
+    return graph, [node for node in graph if sum(node) % 2]
 
 
 def test_an_upload_that_gets_further_outlasts_any_number_of_short_outages(lab, tmp_path):
@@ -91,8 +98,7 @@ def test_python_returns_to_its_first_peer(lab):
 
 
 def test_ctrl_c_before_the_reply_to_a_submission_cancels_its_job(lab):
-    graph, draw, pressed = nx.hypercube_graph(9), random.Random(1), threading.Event()
-    nx.set_edge_attributes(graph, {edge: draw.randrange(100, 111) for edge in graph.edges}, "weight")
+    pressed = threading.Event()
 
     def press_once_the_file_is_sent():
         if line.carried[False] > 20_000 and line.carried[True] > sent[0] and not pressed.is_set():
@@ -103,5 +109,23 @@ def test_ctrl_c_before_the_reply_to_a_submission_cancels_its_job(lab):
 
     line, sent = Line(lab.apis[0], press_once_the_file_is_sent), [0]
     with line as address, pytest.raises(KeyboardInterrupt):
-        gridwise.solve(graph, [node for node in graph if sum(node) % 2], on=gridwise.Fleet(lab.client, [address]))
+        gridwise.solve(*endless(), on=gridwise.Fleet(lab.client, [address]))
     assert [lab.run("status", job["job"])["status"] for job in lab.jobs()] == ["cancelled"]
+
+
+@known_bug("a-peer-that-restarts-beside-a-batch-falls-behind", every_time=False)
+def test_a_peer_that_was_away_during_a_batch_soon_answers_reads(lab, tmp_path):
+    job, file = gridwise.submit(*endless(), on=gridwise.Fleet(lab.client, lab.apis), priority=-8), bulky(tmp_path / "a", 1)
+    command = [os.environ["GRIDWISE_BINARY"], "submit", *[file.name] * 8000, "--wait", "--client", lab.client, "--peer", lab.apis[0]]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as batch:
+        try:
+            time.sleep(3)
+            lab.signal(signal.SIGSTOP, 2)
+            time.sleep(10)
+            lab.signal(signal.SIGCONT, 2)
+            try:
+                gridwise.Fleet(lab.client, lab.apis[2:], patience=15).progress(job)
+            except gridwise.Unavailable as refusal:
+                raise AssertionError(refusal) from None
+        finally:
+            batch.kill()
