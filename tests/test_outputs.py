@@ -2,11 +2,10 @@
 
 from pathlib import Path
 
+import gridwise
 import networkx as nx
 import pytest
 from conftest import gridwise as command
-
-import gridwise
 
 
 def test_a_study_replaces_its_own_files_and_no_others(tmp_path):
