@@ -15,13 +15,16 @@ use std::time::SystemTime;
 
 const BUFFER_BYTES: usize = 1 << 18;
 
+/// A file's device, inode and length, and the second and nanosecond of its last change.
+type State = (u64, u64, u64, i64, i64);
+
 /// Where an output goes, and what it is.
 #[derive(Clone)]
 pub struct Destination {
     path: PathBuf,
     kind: Kind,
     /// The old file there, once it has been found to be replaceable.
-    passed: Arc<OnceLock<(u64, u64, u64, i64, i64)>>,
+    passed: Arc<OnceLock<State>>,
 }
 
 impl Destination {

@@ -125,7 +125,9 @@ fn bad_input_names_the_file_and_the_line() {
 fn an_output_costs_neither_an_input_nor_the_answer() {
     let desk = Desk::new();
     desk.write("path.gr", PATH_OF_THREE);
-    desk.run("solve path.gr --certificate ./path.gr").complains(2, "is an input");
+    desk.run("solve path.gr --certificate ./path.gr").complains(2, "that name would be false");
+    desk.write("path", PATH_OF_THREE);
+    desk.run("solve path --certificate ./path").complains(2, "is an input");
     desk.run("import --towns other.csv --routes path.gr -o path.gr").complains(2, "is an input");
     assert_eq!(desk.read("path.gr"), PATH_OF_THREE);
     desk.run("solve path.gr --certificate out --csv ./out").complains(2, "two outputs");

@@ -15,6 +15,7 @@ use disjoint::DisjointSet;
 use lines::{Kind, Line};
 use proof::rings::Trenches;
 use sharing::Sharing;
+use std::collections::BTreeSet;
 use streets::Streets;
 
 /// Returns how many metres of line have given way to another. `map` is the draft's.
@@ -40,7 +41,8 @@ pub fn part(draft: &mut Draft, map: &Trenches) -> Result<f64, ImportError> {
     let (own, necks) = streets.ends.split_at(draft.edges.len());
     draft.edges.iter_mut().zip(own).for_each(|(edge, &ends)| edge.ends = ends);
     edits::add(draft, necks.to_vec());
-    edits::sever(draft, severed);
+    // In their own order, so that a new price renumbers no vertex.
+    edits::sever(draft, BTreeSet::from_iter(severed));
     Ok(yielded.iter().filter(|&&own| lines[own].kind != Kind::Link).map(|&own| lines[own].metres).sum())
 }
 
