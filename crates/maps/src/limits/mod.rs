@@ -84,9 +84,9 @@ fn unrecorded(draft: &Draft) -> Stated {
         return Stated::default();
     }
     let was_imposed = has(&|entry| matches!(entry, Entry::Exposed(_)));
+    let was_imported = was_imposed && has(&|entry| matches!(entry, Entry::Geographic));
     Stated {
-        is_written: !draft.protected.is_empty()
-            && !(was_imposed && has(&|entry| matches!(entry, Entry::Geographic))),
+        is_written: !draft.protected.is_empty() && !was_imported,
         may_lack_protection: was_imposed,
         may_lack_capacities: !draft.terms.capacities.is_empty()
             && draft.recipe().is_none()

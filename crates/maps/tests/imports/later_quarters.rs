@@ -27,8 +27,9 @@ fn towns(sites: &[&[Value]], earlier: Option<&Solved>) -> Solved {
     Solved::new(import.run(&Budget::unlimited()).unwrap().file)
 }
 
-const BOTH: [fn(&[&[Value]], Option<&Solved>) -> Solved; 2] =
-    [|sites, earlier| street(sites, earlier).plan(), towns];
+type Planner = fn(&[&[Value]], Option<&Solved>) -> Solved;
+
+const BOTH: [Planner; 2] = [|sites, earlier| street(sites, earlier).plan(), towns];
 
 fn served(plan: &Solved) -> String {
     let sites = plan.those("status", "served").into_iter().filter(|own| own["source"] != true);
