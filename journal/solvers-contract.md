@@ -19,7 +19,7 @@ Work that speeds a solver up must keep these.
 | Plain | As before | The reduced graph, its LP and its proof | [One step](bugs/one-long-step-begins-again.md) |
 | Areas | `areas 3` | The plan, the prices and the receipts. Each closed area's certificate. With no helpers, each open area's solver that has run for 0.5 s, by the hash of its subproblem, with the time that its attempt has had. The last two have 1 GiB in all | A rehearsal's moves, and each solver's step. With helpers, the attempts on the machines that stop |
 | Longest route | Plan 2 | The root's LP, its counts, and the forests of a turn of annealing. For districts the pass's outset, and each district's last output, which has the rest of its work | A round of the LP, one rounding of it, or 3 million moves for each thread. A district's slice of 3 to 10 s, or with helpers 10 to 30 s |
-| Rings | Plans 3 and 4 | The root's LP, or in the stage of trees the plain solver's draft | A round, the windows under way, and the count of rounds that ends a stalled root |
+| Rings | Plans 3 and 4 | The root's LP and its counts, or in the stage of trees the plain solver's draft | A round, and the windows under way |
 | Exchanges | Plan 2 | The prices with their tangents, the counts, the guide, each relaxation under way as a `Nested`, and the nodes that presolve has bounded. It need not have a plan | The plain solver's step, and a turn of the heuristics. In the engine's search, the nodes under way |
 
 An area whose certificate is missing stays open and keeps its bound. That one rule covers a bookmark of 0.6, one that is over its limit, and an area that two attempts closed between them.

@@ -8,7 +8,7 @@ Class 5. Fixed. Found by the outside tests of clients' records, extremes, rules 
 
 **Fix.** That search is now complete, is saved, and closes a node only by the checker's receipt. If all close, the job is `infeasible`, and its certificate has those nodes. A map of over 1,000 sites goes on with its heuristics, and shows and saves its bound. A note in the answer says which of the two holds. A root's own premises are held against its capacity as the file is read.
 
-**What is left.** A hopeless map of over 1,000 sites runs until its limit. If a hopeless file's costs add up to 2^60, nothing shows that it has no dearer plan, and the job fails with "cost overflow".
+**What is left** has [a page of its own](a-large-hopeless-map-never-ends.md).
 
 **Test.** peer's `contract`: `so_are_capacities_that_add_up_but_that_no_plan_keeps`, `an_exchange_that_its_own_premises_overfill_is_refused`. exchanges: `tiny_maps_have_the_optimum_of_brute_force_and_a_certificate`.
 

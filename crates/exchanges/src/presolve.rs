@@ -173,6 +173,14 @@ impl Presolver {
             self.work.stage = Stage::Searching(Frontier::default());
             return Ok(());
         }
+        if let (None, Some(nearest), TURNS_FOR_A_PLAN) = (&self.pool.best, &self.pool.nearest, idle_turns) {
+            let roots =
+                Vec::from_iter(nearest.overloads(&self.map).map(|own| self.map.exchanges[own.0].root));
+            let (count, places) = (nearest.overload(&self.map), self.map.names(&roots));
+            tracing::warn!(
+                "no plan keeps the capacities so far, and there may be none. The nearest has {count} premises too many, at {places}"
+            );
+        }
         self.begin_turn(Effort::Thorough, threads)
     }
 

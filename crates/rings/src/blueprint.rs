@@ -4,10 +4,10 @@ use crate::layout::Layout;
 use crate::lp::{Lp, Program, Row, Saved};
 use linear::Basis;
 use proof::format::RingRow;
-use search::{Failure, Solution};
+use search::{Cost, Failure, Solution};
 use serde::{Deserialize, Serialize};
 
-/// Format 2 differs only in that no set is packed, and 3 is that of the trees' drafts.
+/// Format 2 differs only in that no set is packed and no `Counts` follow, and 3 is that of the trees' drafts.
 const FORMAT: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
@@ -22,27 +22,43 @@ struct Blueprint {
     basis: Option<(Vec<i8>, Vec<bool>)>,
 }
 
-pub fn encode(program: &Program, best: &Layout, root: &Saved, rounds: u32) -> Result<Vec<u8>, Failure> {
+/// What decides when a root ends. Without them, no life that is too short to count anew would end it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Counts {
+    pub rounds: u32,
+    /// The bound after each round, and whether the LP is worth following.
+    pub history: Vec<Cost>,
+    pub is_ripe: bool,
+    /// How often windows have covered the map in vain.
+    pub fruitless: f64,
+}
+
+pub fn encode(program: &Program, best: &Layout, root: &Saved, counts: &Counts) -> Result<Vec<u8>, Failure> {
     let values = (0..).zip(&root.lp.values).filter(|(_, value)| **value > 0.0);
     let rows = root.lp.rows.iter().filter(|row| row.dual > 0.0 || root.basis.is_some());
     let basis = |own: &Basis| (own.sides.clone(), own.anchors.iter().map(|&anchor| anchor > 0.0).collect());
     let blueprint = Blueprint {
         format: FORMAT,
         best: program.expanded(best).solution(),
-        rounds,
+        rounds: counts.rounds,
         values: values.map(|(column, &value)| (column, value as f32)).collect(),
         rows: rows.map(|row| (RingRow::clone(&row.packed), row.dual)).collect(),
         basis: root.basis.as_ref().map(basis),
     };
-    postcard::to_stdvec(&blueprint).map_err(|error| Failure(error.to_string()))
+    postcard::to_stdvec(&(blueprint, counts)).map_err(|error| Failure(error.to_string()))
 }
 
-pub fn decode(program: &Program, bytes: &[u8]) -> Result<(Layout, Saved, u32), Failure> {
+pub fn decode(program: &Program, bytes: &[u8]) -> Result<(Layout, Saved, Counts), Failure> {
     let read = || {
-        let Blueprint { format: 2 | FORMAT, best, rounds, values, rows, basis } =
-            postcard::from_bytes(bytes).ok()?
+        let (Blueprint { format: format @ (2 | FORMAT), best, rounds, values, rows, basis }, rest) =
+            postcard::take_from_bytes(bytes).ok()?
         else {
             return None;
+        };
+        let counts = if format == FORMAT {
+            postcard::from_bytes(rest).ok()?
+        } else {
+            Counts { rounds, ..Counts::default() }
         };
         let mut all = vec![0.0; program.column_count()];
         for (column, value) in values {
@@ -57,7 +73,7 @@ pub fn decode(program: &Program, bytes: &[u8]) -> Result<(Layout, Saved, u32), F
                 rows.iter().zip(are_anchored).map(|(row, is_anchored)| row.dual * f64::from(is_anchored));
             Basis { sides, weights: Vec::new(), anchors: anchors.collect() }
         });
-        Some((program.decode(&best.bytes)?, Saved { lp: Lp::resumed(program, rows, all), basis }, rounds))
+        Some((program.decode(&best.bytes)?, Saved { lp: Lp::resumed(program, rows, all), basis }, counts))
     };
     read().ok_or_else(|| Failure("the plan is not for this file".into()))
 }

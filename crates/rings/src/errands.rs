@@ -14,7 +14,7 @@ pub struct Errands {
     /// How many windows each vertex has been well within.
     visits: Vec<u32>,
     /// How often windows have covered the map since the last that gained.
-    fruitless: f64,
+    pub fruitless: f64,
     /// Of broad windows and of narrow ones. Each follows what can be solved within the budget.
     sizes: [f64; 2],
     /// The work of searches so far, and of dives.

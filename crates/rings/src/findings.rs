@@ -17,7 +17,7 @@ pub struct Findings {
     pub window_work: u64,
     /// `None` until the LP is worth following.
     guide: Option<Arc<Guide>>,
-    errands: Errands,
+    pub errands: Errands,
 }
 
 /// A window whose puzzle is being solved.

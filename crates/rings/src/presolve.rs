@@ -1,6 +1,7 @@
 //! Runs the root on threads of its own, while the engine's thread passes its findings on.
 
 use crate::abroad::Abroad;
+use crate::blueprint::Counts;
 use crate::findings::Shared;
 use crate::layout::Layout;
 use crate::lp::{Lp, Program, Saved};
@@ -154,17 +155,22 @@ impl search::Presolver for Presolver {
         }
         // A draft's bytes are never those of a plan.
         let rounds = if has_ended { u32::MAX } else { self.root.rounds };
-        let bytes = blueprint::encode(&self.program, &self.shared.lock().best, &self.root.peak.1, rounds)?;
+        let (history, is_ripe) = (self.root.history.clone(), self.root.is_ripe);
+        let counts = Counts { rounds, history, is_ripe, fruitless: self.shared.lock().errands.fruitless };
+        let bytes = blueprint::encode(&self.program, &self.shared.lock().best, &self.root.peak.1, &counts)?;
         self.timer.on_draft(&bytes);
         Ok(if is_done { Slice::Done(Presolved::Plan(bytes)) } else { Slice::Draft(bytes) })
     }
 
     fn follow(&mut self, draft: &[u8]) -> Result<(), Failure> {
-        let (best, lp, rounds) = blueprint::decode(&self.program, draft)?;
+        let (best, lp, Counts { rounds, history, is_ripe, fruitless }) =
+            blueprint::decode(&self.program, draft)?;
         self.shared.offer(best);
-        let other = Root::new(&self.program, lp, rounds.min(u32::from(u16::MAX)));
+        let mut other = Root::new(&self.program, lp, rounds.min(u32::from(u16::MAX)));
         if other.peak.0 > self.root.peak.0 {
-            self.shared.lock().bound = other.peak.0;
+            other.resume(history, is_ripe);
+            let mut findings = self.shared.lock();
+            (findings.bound, findings.errands.fruitless) = (other.peak.0, fruitless);
             self.root = other;
         }
         Ok(())

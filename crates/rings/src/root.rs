@@ -18,12 +18,14 @@ pub struct Root {
     pub owed: u64,
     /// The LP with the best checked bound, which is the one to save.
     pub peak: (Cost, Saved),
-    /// That bound after each round of this run and this method.
-    history: Vec<Cost>,
+    /// That bound after each round of this method.
+    pub history: Vec<Cost>,
+    /// Whether a round has ended in this life, and so has given the windows their guide.
+    has_run: bool,
     /// Whether the last round has left nothing to do.
     is_solved: bool,
     /// Whether its values have once been worth following.
-    is_ripe: bool,
+    pub is_ripe: bool,
     next_rounding: u32,
     stall: f64,
 }
@@ -43,11 +45,17 @@ impl Root {
             owed: 0,
             peak,
             history: Vec::new(),
+            has_run: false,
             is_solved: false,
             is_ripe: false,
             next_rounding: 4,
             stall: ROOT_STALL[usize::from(is_large)],
         }
+    }
+
+    pub fn resume(&mut self, history: Vec<Cost>, is_ripe: bool) {
+        (self.history, self.is_ripe) =
+            (history.into_iter().map(|own| own.min(self.peak.0)).collect(), is_ripe);
     }
 
     /// Returns its work.
@@ -70,7 +78,7 @@ impl Root {
         if stop() {
             return 0;
         }
-        self.rounds += 1;
+        (self.rounds, self.has_run) = (self.rounds + 1, true);
         self.publish(program, shared, stop);
         let lp = &mut self.exact.lp;
         tracing::debug!(self.rounds, rows = lp.rows.len(), added, lp.cost, lp.bound, best, "root");
@@ -108,7 +116,8 @@ impl Root {
     }
 
     pub fn has_stalled(&self, best: Cost) -> bool {
-        let earlier = self.history.get(2 * self.history.len() / 3).filter(|_| self.history.len() >= 30);
+        let earlier =
+            self.history.get(2 * self.history.len() / 3).filter(|_| self.has_run && self.history.len() >= 30);
         let gap = best.saturating_sub(self.peak.0) as f64;
         self.is_solved
             || self.is_ripe

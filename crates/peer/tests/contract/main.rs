@@ -105,7 +105,7 @@ impl Solver {
         let side = match self {
             Plain | Areas | Openings => 26,
             Routes | Districts => 14,
-            Rings => 9,
+            Rings => 10,
             Capacities => 5,
         };
         self.town(1, side, 1)

@@ -208,3 +208,17 @@ fn auto_rounds_no_file_that_fits_however_many_penalties_it_has() {
         assert_eq!(loaded.unwrap().rounded_to(), None, "{rest}");
     }
 }
+
+#[test]
+fn a_large_map_whose_capacities_no_plan_keeps_is_infeasible() {
+    let [edges, sites] = [("E 3 ", " 3;"), ("T ", ";")]
+        .map(|(a, b)| String::from_iter((4..1104).map(|at| format!("{a}{at}{b}"))));
+    let (edges, sites) = (format!("E 1 3 5;E 2 3 5;{edges}"), format!("RootP 1;RootP 2;{sites}"));
+    let text = file(1103, &edges, &sites, "SECTION Exchanges;C 1 733;C 2 733;END;");
+    let run = begin(Capacities, &text, Assurance::Verify, None);
+    crate::work(&run, Duration::from_secs(2));
+    assert!(run.view().best.is_none());
+    known::fails("a-large-hopeless-map-never-ends", "it runs on", || {
+        assert!(crate::has_ended(&run), "it runs on")
+    });
+}
