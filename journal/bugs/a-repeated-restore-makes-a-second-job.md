@@ -7,7 +7,7 @@ Nothing is lost, and [the name leads to one of them](a-trusted-copy-shares-its-n
 
 **Cause.** Each run takes a new ticket, and looks for earlier copies only in a quorum's list. That lacks a job until it is acknowledged.
 
-**Fix.** The peer that takes a restore looks among all jobs that it has heard of, acknowledged or not, for one with the same file, settings and founding. It hands the file and the outcome to that one, so a broken upload is mended and bars nothing.
+**Fix.** The command sends `once=true`. The peer then looks among all jobs that it has heard of, acknowledged or not, for one with the same file, settings and founding. It hands the file and the outcome to that one, so a broken upload is mended and bars nothing.
 A copy that was forgotten, or stopped short of the export, does not count. Two tries at peers that have not heard of each other's job still make two.
 
 **Tried.** One peer's own list would show most such jobs, but an upload that broke off would then bar its export. A ticket made from the export would name a forgotten job at the next restore.
@@ -18,4 +18,4 @@ So a retry at another peer would make a twin, which the client's ticket now prev
 
 **Test.** `a_restore_that_overlaps_another_makes_no_second_job` in the end-to-end `exporting.rs`.
 
-**Cost.** A second `POST /v1/restore` of one export gives the first copy, as the command always did.
+**Cost.** One parameter. It was first done for every restore, but programs rely on a new ticket's making a new job, as the check of clients' records showed.

@@ -72,6 +72,8 @@ pub struct RestoreParameters {
     pub ticket: Option<String>,
     /// Vouch for the export, so that it is not proved again.
     pub trust: Option<bool>,
+    /// Make no second copy, if the peer has heard of one that has come as far.
+    pub once: Option<bool>,
 }
 
 /// How much evidence comes with an answer.

@@ -29,7 +29,7 @@ pub struct Change {
 }
 
 pub enum Kind {
-    Submit { spec: Spec, file: Bytes, outcome: Option<Box<Verified>> },
+    Submit { spec: Spec, file: Bytes, outcome: Option<Box<Verified>>, once: bool },
     Resume { time_limit: Option<Duration>, gap_ppm: Option<u32> },
     Cancel,
     Forget,
@@ -147,8 +147,11 @@ impl Change {
             self.is_gone = Some(true);
         }
         let job = match (&mut self.kind, at.jobs.wake(self.job)) {
-            (Kind::Submit { spec, file, outcome }, _) => {
-                let earlier = outcome.as_ref().and_then(|it| earlier_restore(spec, it.0.mark(), at.jobs));
+            (Kind::Submit { spec, file, outcome, once }, _) => {
+                let earlier = outcome
+                    .as_ref()
+                    .filter(|_| *once)
+                    .and_then(|it| earlier_restore(spec, it.0.mark(), at.jobs));
                 return submit(id, earlier.unwrap_or_else(|| spec.clone()), file.clone(), outcome.take(), at);
             }
             (&mut Kind::Resume { time_limit, gap_ppm }, _) => {

@@ -49,16 +49,17 @@ enum Task {
 impl From<Request> for Task {
     fn from(request: Request) -> Self {
         let change = |job, kind| Self::Change(Box::new(Change::new(job, kind)));
-        let hashed = |spec: Spec, file, outcome| change(spec.id(), Kind::Submit { spec, file, outcome });
-        let submit = |ticket, options, file: crate::Bytes, outcome| {
-            hashed(Spec { ticket, options, file: BlobId::of(&file) }, file, outcome)
+        let hashed =
+            |spec: Spec, file, outcome, once| change(spec.id(), Kind::Submit { spec, file, outcome, once });
+        let submit = |ticket, options, file: crate::Bytes, outcome, once| {
+            hashed(Spec { ticket, options, file: BlobId::of(&file) }, file, outcome, once)
         };
         match request {
             Request::Ticket => Self::Ticket,
-            Request::Submit { ticket, options, file } => submit(ticket, options, file, None),
-            Request::SubmitHashed(spec, file) => hashed(*spec, file, None),
-            Request::Restore { ticket, options, file, outcome } => {
-                submit(ticket, options, file, Some(outcome))
+            Request::Submit { ticket, options, file } => submit(ticket, options, file, None, false),
+            Request::SubmitHashed(spec, file) => hashed(*spec, file, None, false),
+            Request::Restore { ticket, options, file, outcome, once } => {
+                submit(ticket, options, file, Some(outcome), once)
             }
             Request::Status { job, seen } => Self::Read { job, seen, accepts_two_sites: false },
             Request::StatusWithoutQuorum { job } => Self::Read { job, seen: None, accepts_two_sites: true },

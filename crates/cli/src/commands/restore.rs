@@ -84,7 +84,7 @@ async fn restore(session: &Session, path: &Path, held: &mut Held, trust: bool) -
             return Ok(answer);
         }
     }
-    let parameters = RestoreParameters { ticket: None, trust: Some(trust) };
+    let parameters = RestoreParameters { ticket: None, trust: Some(trust), once: Some(true) };
     let answer = session.client.restore(&parameters, export.into()).await?;
     held.entry(original.into()).or_default().push(answer.job.clone());
     Ok(answer)

@@ -206,7 +206,8 @@ pub async fn restore(
     draft.has_old_ticket = ticket.as_ref().is_some_and(|&(_, is_old)| is_old);
     let ticket = ticket::or_fresh(&state, ticket.unzip().0).await?.ticket;
     let (Spec { ticket, options, .. }, file) = draft.finish(&state, ticket, &entry).await?;
-    let view = view(&state, Request::Restore { ticket, options, file, outcome }).await?;
+    let once = parameters.once == Some(true);
+    let view = view(&state, Request::Restore { ticket, options, file, outcome, once }).await?;
     entry.set_job(view.job);
     describe(&state, &view, Edges::Always).await
 }

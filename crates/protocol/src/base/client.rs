@@ -25,6 +25,8 @@ pub enum Request {
         options: JobOptions,
         file: Bytes,
         outcome: Box<crate::Verified>,
+        /// Whether an earlier copy will do, whatever its ticket.
+        once: bool,
     },
     /// `seen` is the best cost that this client was ever told. It is never told a worse one (rule 9).
     Status {
