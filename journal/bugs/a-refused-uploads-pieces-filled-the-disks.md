@@ -6,7 +6,7 @@ Class 2. Fixed. Found by the outside test of upkeep.
 
 **Cause.** A peer stored pieces until its disk was full, and tried again for ever. And a peer that had the whole file offered it for ever, so the job was never dropped as a broken upload.
 
-**Fix.** A peer measures its free room before the first piece, and after any failed write. Without room for the rest and for the joined file it keeps no piece.
+**Fix.** A peer measures its free room before the first piece, and after any failed write. Without room for the rest and for the joined file it keeps no piece. If the job is acknowledged, that counts as a full disk: at first it did not, and an outside test found that such peers stayed keepers.
 A file that reaches no second site, and that nobody has wanted for two minutes, is put to a quorum. If that knows of no such job, and still does not five minutes later, the file goes (`answers/leftovers.rs`).
 
 **Cost.** A disk that fills during a transfer loses its pieces, and fetches them again.

@@ -8,7 +8,7 @@ Nothing is lost, and [the name leads to one of them](a-trusted-copy-shares-its-n
 **Cause.** Each run takes a new ticket, and looks for earlier copies only in a quorum's list. That lacks a job until it is acknowledged.
 
 **Fix.** The command sends `once=true`. The peer then looks among all jobs that it has heard of, acknowledged or not, for one with the same file, settings and founding. It hands the file and the outcome to that one, so a broken upload is mended and bars nothing.
-A copy that was forgotten, or stopped short of the export, does not count. Two tries at peers that have not heard of each other's job still make two.
+A copy that was forgotten, or stopped short of the export, does not count. Nor does a running one for an export that was stopped, which an outside test showed to cancel it. Two tries at peers that have not heard of each other's job still make two.
 
 **Tried.** One peer's own list would show most such jobs, but an upload that broke off would then bar its export. A ticket made from the export would name a forgotten job at the next restore.
 The command could keep a failed try's ticket for its next run. That was tried by hand, over HTTP. After a fleet had been wiped and founded again, a restore with a fresh ticket succeeded.

@@ -6,7 +6,7 @@ Class 2. Fixed. Found by the outside test of large jobs.
 
 **Cause.** A mark named a tree by its cost. So a keeper with any tree of that cost voted for the asker's, and nothing ever compared the two. The page's cached plans and a country's `edition` went by the cost too.
 
-**Fix.** A mark names its tree by digest, and [a ballot chooses one](../one-tree.md) before any is shown. Plans and editions go by that digest. A tree that 0.6 had stored as acknowledged counts as chosen, and of two such the greater digest stays.
+**Fix.** A mark names its tree by digest, and [a ballot chooses one](../one-tree.md) before any is shown. Plans and editions go by that digest. A tree that 0.6 had stored as acknowledged beats any new find, and [races only its like](a-late-disk-of-0.6-replaced-a-shown-tree.md).
 
 **Cost.** A second synced write and round trip for each tree that is shown. Records have format 13. A fleet whose disks hold rivals shows just one of them from the upgrade on, so the other's edges change once.
 

@@ -194,7 +194,9 @@ fn unacceptable() -> Handled {
 fn earlier_restore(spec: &Spec, exported: Mark, jobs: &Jobs) -> Option<Spec> {
     let has_come_as_far = |mark: Mark| match mark.end {
         Some(EndKind::Forgotten) => false,
-        None | Some(EndKind::Infeasible | EndKind::Optimal) => true,
+        Some(EndKind::Infeasible | EndKind::Optimal) => true,
+        // One that is being searched must take no stop from an export.
+        None => exported.end.is_none() || exported.is_proved() || !mark.needed_the_file(),
         Some(_) => exported.end.is_some() && mark.covers(exported.without_ballot()),
     };
     let is_same = |other: &Spec| {

@@ -115,3 +115,18 @@ fn a_short_word_is_a_name_to_a_command_that_changes_a_job() {
     fleet.ask(&format!("result {}", &job[..4])).exits(if is_number { 2 } else { 0 });
     assert_eq!(fleet.ask(&format!("forget {}", &job[..8])).exits(0).answer()["status"], "forgotten");
 }
+
+#[test]
+fn a_start_is_replaced_only_by_a_cheaper_tree() {
+    let fleet = Fleet::of("a");
+    let triangle = "SECTION Graph\nNodes 3\nEdges 3\nE 1 2 1\nE 2 3 1\nE 1 3 1\nEND\nSECTION Terminals\nTerminals 3\nT 1\nT 2\nT 3\nEND\nEOF\n";
+    let keeps = ["E 1 2\nE 2 3", "E 1 2\nE 1 3", "E 1 3\nE 2 3"].map(|start| {
+        let job = fleet.submit(&format!("SECTION Start\n{start}\nEND\n{triangle}"));
+        let answer = fleet.ask(&format!("result {job} --wait")).exits(0).answer();
+        let is_in_start = |edge: &serde_json::Value| {
+            [[0, 1], [1, 0]].iter().any(|&[a, b]| start.contains(&format!("E {} {}", edge[a], edge[b])))
+        };
+        answer["edges"].as_array().unwrap().iter().all(is_in_start)
+    });
+    known::fails("an-equal-tree-replaces-a-start", "replaced", || assert_eq!(keeps, [true; 3], "replaced"));
+}

@@ -142,6 +142,8 @@ fn a_retry_across_the_upgrade_finds_its_job() {
         id(&serde_json::from_str(&answer).unwrap()).to_owned()
     };
     assert!(PEERS.clone().all(|peer| submit(peer, file) == id(&old["proved"])));
+    let unverified = format!("POST /v1/jobs?{}&ticket={ticket}", query.replace("certify", "plain"));
+    assert_eq!(crate::http::insist(&fleet, 0, &unverified, file.as_bytes()).0, 400);
     let another = submit(0, PATH_OF_THREE);
     assert!(another != id(&old["proved"]) && submit(1, PATH_OF_THREE) == another);
     fleet.ask_at(&fleet.api(2), &format!("forget {}", id(&old["proved"]))).exits(0);

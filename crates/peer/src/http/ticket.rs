@@ -5,7 +5,6 @@ use super::refusal::{Outcome, bad_input};
 use super::settings::settings;
 use super::state::{Shared, State};
 use crate::loader::JobSettings;
-use api::Assurance;
 use axum::Json;
 use protocol::{Bytes, JobOptions, Needs, Reply, Request, Spec};
 use std::time::SystemTime;
@@ -56,10 +55,10 @@ pub async fn earlier_job(state: &Shared, retry: &Spec, file: &Bytes) -> Outcome<
         other => return Err(other.into()),
     };
     let asked = |options: &JobOptions| {
-        let JobSettings { owner, without, assurance, round, origin, forebears, .. } =
+        let JobSettings { owner, without, assurance, round, asked_round, origin, forebears, .. } =
             settings(options).ok()?;
         let bare = JobOptions { settings: String::new(), needs: Needs::default(), ..options.clone() };
-        Some((bare, owner, without, assurance == Assurance::Certify, round.is_some(), origin, forebears))
+        Some((bare, owner, without, assurance, asked_round.or(round), origin, forebears))
     };
     let has_same_file = specs.iter().any(|spec| spec.file == retry.file);
     let mut alike =

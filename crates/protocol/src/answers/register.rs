@@ -137,7 +137,12 @@ impl Register {
         let is_duty = is_duty && !job.is_hollow() && !job.has_broken_off(out);
         // With no client waiting, a peer does not call for ever on keepers that are gone.
         let calls = is_duty && keepers.look_reachable(job.spec.ticket.founding, overlay, out);
-        if may_skip_poll && !job.awaits_tree() {
+        // A tree from before 0.7 is chosen at its first read, or a disk that returns later could replace it.
+        let founding = job.spec.ticket.founding;
+        if may_skip_poll
+            && (mark.is_chosen() || !keepers.look_reachable(founding, overlay, out))
+            && !job.awaits_tree()
+        {
             let is_served = |waiter: &Waiter| !waiter.needs_copies || mark.is_forgotten();
             self.show(is_served, job.verdict(), Acknowledged::ByQuorum, job, out);
         }

@@ -4,6 +4,7 @@
 //! and **chooses** it once a quorum has stored it two rounds ahead of every rival. Any two quorums meet, so no rival
 //! can then reach its round. This is obstruction-free consensus, on a register that only grows.
 
+use super::tuning::INHERITED_ROUND;
 use crate::Digest;
 use search::flaws::{Flaw, is_planted};
 use search::{Cost, Solution, Unrounded};
@@ -39,6 +40,15 @@ impl Ballot {
         Self { tree, round: 1, rival: 0 }
     }
 
+    /// For a tree that a release before 0.7 acknowledged. It beats any new find, and races only its like.
+    pub fn inherited(self) -> Self {
+        Self { round: INHERITED_ROUND, rival: INHERITED_ROUND - 1, ..self }
+    }
+
+    pub fn is_chosen_or_inherited(self) -> bool {
+        self.round >= INHERITED_ROUND
+    }
+
     pub fn chosen(self) -> Self {
         Self { round: u32::MAX, rival: 0, ..self }
     }
@@ -47,7 +57,7 @@ impl Ballot {
         self.round == u32::MAX
     }
 
-    /// Two trees are both chosen only on disks of 0.6 or before, or after a recovery. Their digests then decide.
+    /// Two trees are both chosen only after a recovery. Their digests then decide.
     pub fn join(self, other: Self) -> Self {
         let is_ahead = (self.round, self.tree) >= (other.round, other.tree);
         let (leader, second) = if is_ahead { (self, other) } else { (other, self) };
@@ -93,4 +103,12 @@ fn ballots_merge_in_any_order() {
         assert!(a.join(b) == b.join(a) && a.join(b).covers(a) && a.covers(a));
         assert!(all.iter().all(|&c| a.join(b).join(c) == a.join(b.join(c))));
     }
+}
+
+#[test]
+fn an_inherited_tree_is_chosen_only_beyond_the_reach_of_any_other_old_disk() {
+    let [shown, late] = [1, 2].map(|tree| Ballot::first(Digest([tree; 16])).inherited());
+    let stored = shown.next(shown);
+    assert!(!stored.is_chosen() && stored.next(stored).is_chosen());
+    assert!(stored.join(late).tree == shown.tree && shown.covers(Ballot::first(Digest([3; 16]))));
 }

@@ -283,6 +283,12 @@ impl Outbox {
 
 /// The disk, and other effects.
 impl Outbox {
+    /// Counts as a write that has failed, for one that is not even tried.
+    pub fn refuse(&mut self, key: Key, why: String) {
+        let id = self.writes.begin(key, self.now());
+        self.on_written(id, Err(why));
+    }
+
     pub fn read(&mut self, key: Key) {
         self.reads.begin(key, self.now());
         self.emit(Effect::Read(key));

@@ -206,6 +206,8 @@ pub const OUTSIDERS_AT_ONCE: usize = 128;
 pub const MOST_ASKERS: usize = 1024;
 /// A keeper remembers the ballots of so many prices of a running job. A poll that is further behind reads again.
 pub const OUTRUN_BALLOTS: usize = 32;
+/// The round in which a tree from before 0.7 begins. No race of new finds comes so far.
+pub const INHERITED_ROUND: u32 = 1 << 20;
 /// A vote names a tree that is longer than about a packet, and leaves it out. Ten copies for each poll would fill a slow link.
 pub const LONGEST_TREE_IN_VOTES: usize = 1 << 10;
 /// A new job's first poll carries a file up to this long, which saves a round trip. Ten copies hold a slow link for 13 ms.

@@ -33,7 +33,7 @@ impl Acknowledgement {
 
     /// Whether this mark has a tree or an end that is not. A bound is of use without the file.
     pub fn lacks_answer_of(&self, mark: Mark) -> bool {
-        !self.covers(Mark { unchecked: None, ..mark.without_bound() })
+        !self.covers(Mark { unchecked: None, ..mark.bare() })
     }
 
     /// The same, by this peer's own poll.

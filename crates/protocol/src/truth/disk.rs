@@ -43,13 +43,13 @@ impl Serialize for JobRecord {
     }
 }
 
-/// Until format 13 a tree had no ballot. One that was acknowledged may have been shown, so it counts as chosen.
+/// Until format 13 a tree had no ballot. One that was acknowledged may have been shown, and so may another disk's.
 impl<'de> Deserialize<'de> for JobRecord {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let mut record = Self::deserialize(from)?;
         if record.verdict.ballot.is_none() {
             let first = record.verdict.shown().map(|tree| Ballot::of(tree));
-            record.verdict.ballot = first.map(|first| if record.settled { first.chosen() } else { first });
+            record.verdict.ballot = first.map(|first| if record.settled { first.inherited() } else { first });
         }
         Ok(record)
     }

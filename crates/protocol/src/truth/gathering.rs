@@ -122,8 +122,8 @@ impl Gathering {
         }
     }
 
-    /// A disk that cannot tell is tried.
-    pub(super) fn on_measured(&mut self, free: Option<u64>, out: &mut Outbox) {
+    /// A disk that cannot tell is tried. One that lacks room for a file that it `owes` is in trouble, as if it were full.
+    pub(super) fn on_measured(&mut self, free: Option<u64>, owes: bool, out: &mut Outbox) {
         if self.stage != Stage::Measuring {
             return;
         }
@@ -138,10 +138,12 @@ impl Gathering {
         self.found.retain(|_, place| !matches!(place, Key::Piece(..)));
         (self.stage, self.done, self.unwritten) = (Stage::Cramped, 0, BTreeMap::new());
         // Two files that fit only one at a time must not keep beginning together.
-        self.not_before = out.now() + out.timing.back_off().mul_f64(out.rng.random_range(1.0..3.0));
-        if !std::mem::replace(&mut self.was_cramped, true) {
-            let why =
-                format!("its file needs {} MiB free on this disk to be copied", needed.div_ceil(1 << 20));
+        self.not_before = out.now() + out.timing.back_off().mul_f64(out.rng.random_range(1.0..2.0));
+        let why =
+            format!("a job's file needs {} MiB free on this disk to be copied", needed.div_ceil(1 << 20));
+        if owes {
+            out.refuse(Key::File(self.job), why);
+        } else if !std::mem::replace(&mut self.was_cramped, true) {
             out.note(Note::trouble(self.job, why));
         }
     }

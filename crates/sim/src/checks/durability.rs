@@ -11,11 +11,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// What the one that is shown costs, before any rounding, and its digest.
 type Tree = (Cost, Option<Digest>);
+type Held = (Site, Cost, Option<u8>, Tree);
 
 #[derive(Default)]
 pub(crate) struct Durability {
     /// Everything that any disk has ever held of each job: its site, its best cost, how it ended, and its tree.
-    copies: BTreeMap<JobId, BTreeSet<(Site, Cost, Option<u8>, Tree)>>,
+    copies: BTreeMap<JobId, BTreeSet<Held>>,
     /// When each site last lost a disk that had the job with its file.
     lost: BTreeMap<(JobId, Site), Time>,
     /// The machines that have stored a job since their disks were last damaged.

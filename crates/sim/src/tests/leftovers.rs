@@ -105,3 +105,24 @@ fn a_successor_whose_file_was_only_in_memory_outlives_its_predecessor_and_a_blac
         (Some(Status::Running), vec![Key::Job(job); 3])
     );
 }
+
+#[test]
+fn a_keeper_with_no_room_for_an_acknowledged_file_is_replaced() {
+    let subjects = vec![job(1, 0).with_ballast(FILE)];
+    let mut fleet = Stage { needs: LARGE, ..Stage::new(3, 2, Duration::from_secs(1), subjects) };
+    [2, 4].into_iter().for_each(|machine| fleet.world.machines[machine].disk.capacity = Some(FILE));
+    fleet.submit(0, 0..1);
+    fleet.wait(90.0);
+    assert!(fleet.world.keepers().iter().all(|machine| ![2, 4].contains(machine)));
+}
+
+#[test]
+fn a_refused_file_that_is_not_large_is_swept_too() {
+    let mut fleet = Stage::new(3, 1, Duration::from_secs(1), vec![job(1, 100_000)]);
+    (1..3).for_each(|machine| fleet.world.machines[machine].disk.room = Some(50_000));
+    let job = fleet.submit(0, 0..1)[0];
+    fleet.wait(900.0);
+    known::fails("a-refused-small-file-is-never-swept", "it stays", || {
+        assert_eq!(fleet.keys_of(job), [], "it stays")
+    });
+}

@@ -102,3 +102,24 @@ fn a_stop_that_was_shown_keeps_its_kind() {
         assert_eq!(status, Some(Status::TimeLimit), "replaced")
     });
 }
+
+#[test]
+fn a_disk_that_misses_the_upgrade_replaces_no_tree_that_was_shown_since() {
+    plant(Some(Flaw::NamesTreesByCost));
+    let mut scenes = Vec::from_iter([Needs::default(), LARGE].into_iter().flat_map(proved_apart));
+    scenes.iter_mut().for_each(|(fleet, _)| fleet.heal_for(20.0));
+    plant(None);
+    for (mut fleet, job) in scenes {
+        for machine in 0..3 {
+            fleet.world.kill(machine);
+            let record = inspect::as_of_format_12(fleet.record_at(machine, job));
+            fleet.world.machines[machine].disk.set(Key::Job(job), record);
+        }
+        (1..3).for_each(|machine| fleet.world.boot(machine));
+        fleet.wait(30.0);
+        let shown = fleet.tree_at(1, job);
+        fleet.world.boot(0);
+        fleet.wait(10.0);
+        assert_eq!((fleet.tree_at(0, job), fleet.stored_trees(job)), (shown, [shown].into()));
+    }
+}

@@ -117,6 +117,7 @@ enum Input {
     Step { thread: usize, turn: u64 },
 }
 
+#[allow(clippy::large_enum_variant, reason = "a box would cost an allocation for most steps")]
 enum Happening {
     Arrival { from: usize, life: u32, to: usize, message: Bytes, has_revocation: bool },
     Input { machine: usize, life: u32, input: Input },

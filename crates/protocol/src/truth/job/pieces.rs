@@ -101,7 +101,8 @@ impl Job {
                 .for_each(|it| it.on_listed(bytes.as_deref().unwrap_or_default()));
         } else if let Key::Room(_) = key {
             let free = bytes.and_then(|bytes| bytes.first_chunk().copied()).map(u64::from_le_bytes);
-            self.pieces.gathering.iter_mut().for_each(|it| it.on_measured(free, out));
+            let owes = self.was_stored_twice();
+            self.pieces.gathering.iter_mut().for_each(|it| it.on_measured(free, owes, out));
         } else if !self.pieces.served.on_read(key, bytes, out) && matches!(key, Key::Span(..)) {
             self.file.doubt(self.id, out);
         }

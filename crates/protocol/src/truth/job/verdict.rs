@@ -2,6 +2,7 @@
 
 use super::Job;
 use crate::base::activity::Activity;
+use crate::base::ballot::Ballot;
 use crate::base::load::{Input, Load};
 use crate::base::outbox::Outbox;
 use crate::base::verdict::{End, EndKind, Mark, Verdict};
@@ -33,7 +34,8 @@ impl Job {
     /// Whether the verdict is final and acknowledged. Then it can be shown without asking anyone.
     pub fn is_settled(&self) -> bool {
         let mark = self.verdict.mark();
-        mark.is_unbeatable() && mark.is_chosen() && self.acknowledged.is_exactly(mark)
+        let is_named = mark.ballot.is_none_or(Ballot::is_chosen_or_inherited);
+        mark.is_unbeatable() && is_named && self.acknowledged.is_exactly(mark)
     }
 
     /// Every peer hears and stores that, so the end can be shown whatever becomes of the file's copies.
