@@ -41,6 +41,11 @@ fn id(answer: &Value) -> &str {
     answer["job"].as_str().unwrap()
 }
 
+fn listed(fleet: &Fleet) -> BTreeSet<String> {
+    let list: Value = serde_json::from_str(&crate::http::insist(fleet, 0, "GET /v1/jobs", b"").1).unwrap();
+    list["jobs"].as_array().unwrap().iter().map(|job| id(job).to_owned()).collect()
+}
+
 fn record(fleet: &Fleet, peer: usize, answer: &Value, kind: &str) -> Vec<u8> {
     fs::read(fleet.desk.path(format!("data-{peer}/{}.{kind}", id(answer)))).unwrap_or_default()
 }
@@ -141,7 +146,18 @@ fn a_retry_across_the_upgrade_finds_its_job() {
         assert_eq!(code, 200, "{answer}");
         id(&serde_json::from_str(&answer).unwrap()).to_owned()
     };
+    let before = listed(&fleet);
     assert!(PEERS.clone().all(|peer| submit(peer, file) == id(&old["proved"])));
+    assert_eq!(listed(&fleet), before);
+    let export = include_bytes!("../stored/exports/plain.tar");
+    let restore = |peer| {
+        let (code, answer) =
+            crate::http::insist(&fleet, peer, &format!("POST /v1/restore?ticket={ticket}"), export);
+        assert_eq!(code, 200, "{answer}");
+        id(&serde_json::from_str(&answer).unwrap()).to_owned()
+    };
+    let restored = BTreeSet::from_iter(PEERS.map(restore));
+    assert_eq!((restored.len(), listed(&fleet)), (1, &before | &restored));
     let unverified = format!("POST /v1/jobs?{}&ticket={ticket}", query.replace("certify", "plain"));
     assert_eq!(crate::http::insist(&fleet, 0, &unverified, file.as_bytes()).0, 400);
     let another = submit(0, PATH_OF_THREE);
@@ -157,11 +173,12 @@ fn so_does_one_whose_release_read_the_file_otherwise() {
         let (mut fleet, old) = unpack(archive);
         fleet.start_all();
         let [ticket, query, file] = ["ticket", "query", "file"].map(|name| old[name].as_str().unwrap());
-        let target = format!("POST /v1/jobs?{query}&ticket={ticket}");
+        let (target, before) = (format!("POST /v1/jobs?{query}&ticket={ticket}"), listed(&fleet));
         let (code, answer) = crate::http::insist(&fleet, 0, &target, file.as_bytes());
         // It rounded the gap otherwise, so the retry looks like another submission. That makes no twin.
         let expected = if is_of_0_2 { (400, "other parameters") } else { (200, id(&old["proved"])) };
         assert!(code == expected.0 && answer.contains(expected.1), "{code} {answer}");
+        assert_eq!(listed(&fleet), before);
     }
 }
 

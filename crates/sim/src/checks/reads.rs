@@ -10,6 +10,7 @@ use crate::world::World;
 use protocol::inspect::Stored;
 use protocol::{Acknowledged, Digest, JobView, Reply, Status, Time};
 use search::Cost;
+use search::flaws::{Flaw, is_planted};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,6 +47,10 @@ impl Reads {
         };
         require(Some(view.job) == job.id, NeverWorse, || "a retry made a second job".into())?;
         let now = Shown::of(view);
+        // Caches of plans go by that name.
+        require(view.tree == now.tree || is_planted(Flaw::NamesTreesByCost), NeverWorse, || {
+            format!("{now:?} was shown under the name {:?}", view.tree)
+        })?;
         if let Ask::Status { seen: Some(seen) } = call.ask {
             require(now.keeps(seen), NeverWorse, || {
                 format!("a client that had seen {seen} was shown {now:?}")
