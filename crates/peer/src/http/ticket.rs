@@ -1,12 +1,13 @@
 //! Tickets pass through the client's hands, so they carry a MAC that any peer of the fleet can check.
 
+use super::answer::packed_file;
 use super::dated::Dated;
 use super::refusal::{Outcome, bad_input};
 use super::settings::settings;
 use super::state::{Shared, State};
 use crate::loader::JobSettings;
 use axum::Json;
-use protocol::{Bytes, JobOptions, Needs, Reply, Request, Spec};
+use protocol::{BlobId, Bytes, JobOptions, Needs, Reply, Request, Spec};
 use std::time::SystemTime;
 
 /// Start a submission that can be retried
@@ -49,7 +50,7 @@ pub fn redeem(state: &State, text: &str) -> Outcome<(Dated, bool)> {
 ///
 /// A job's id covers what its release made of the file. So after an upgrade it is found by what the client sent.
 pub async fn earlier_job(state: &Shared, retry: &Spec, file: &Bytes) -> Outcome<Option<(Spec, Bytes)>> {
-    let specs = match state.ask(Request::JobsOf(retry.ticket.clone())).await? {
+    let mut specs = match state.ask(Request::JobsOf(retry.ticket.clone())).await? {
         Reply::Specs(specs) if specs.contains(retry) => return Ok(None),
         Reply::Specs(specs) => specs,
         other => return Err(other.into()),
@@ -60,29 +61,31 @@ pub async fn earlier_job(state: &Shared, retry: &Spec, file: &Bytes) -> Outcome<
         let bare = JobOptions { settings: String::new(), needs: Needs::default(), ..options.clone() };
         Some((bare, owner, without, assurance, asked_round.or(round), origin, forebears))
     };
-    let has_same_file = specs.iter().any(|spec| spec.file == retry.file);
-    let mut alike =
-        Vec::from_iter(specs.into_iter().filter(|it| asked(&it.options) == asked(&retry.options)));
-    alike.sort_by_key(|spec| spec.file != retry.file);
-    for spec in alike {
-        if spec.file == retry.file {
-            return Ok(Some((spec, file.clone())));
+    let is_alike = |spec: &Spec| asked(&spec.options) == asked(&retry.options);
+    specs.sort_by_key(|spec| (!is_alike(spec), spec.file != retry.file));
+    for spec in specs {
+        match stored_file(state, &spec, (retry.file, file)).await? {
+            Some(stored) if is_alike(&spec) => return Ok(Some((spec, stored))),
+            Some(_) => {
+                return Err(bad_input(
+                    "this ticket is from before the fleet's upgrade, and has made a job of this file with other parameters",
+                ));
+            }
+            None => {}
         }
-        // It may have been packed differently.
-        let stored = match state.ask(Request::File { job: spec.id() }).await? {
-            Reply::File(_, stored) => stored,
-            Reply::Refused(_) => continue,
-            other => return Err(other.into()),
-        };
-        let (library, one, other) = (state.library.clone(), stored.clone(), file.clone());
-        if state.offload(move || Ok(library.hash_of_text(&one)? == library.hash_of_text(&other)?)).await? {
-            return Ok(Some((spec, stored)));
-        }
-    }
-    if has_same_file {
-        return Err(bad_input(
-            "before the fleet's upgrade, this ticket made a job of this file with other parameters: look for it in the list of jobs",
-        ));
     }
     Ok(None)
+}
+
+/// The job's file, if it is this one. Its release may have packed it differently.
+async fn stored_file(state: &Shared, spec: &Spec, (id, file): (BlobId, &Bytes)) -> Outcome<Option<Bytes>> {
+    if spec.file == id {
+        return Ok(Some(file.clone()));
+    } else if state.is_forgotten(spec.id()).await? {
+        return Ok(None);
+    }
+    let (library, stored, file) = (state.library.clone(), packed_file(state, spec.id()).await?, file.clone());
+    let compare =
+        move || Ok((library.hash_of_text(&stored)? == library.hash_of_text(&file)?).then_some(stored));
+    state.offload(compare).await
 }
