@@ -40,8 +40,12 @@ impl Durability {
     }
 
     /// Otherwise a power cut could leave a job that lives on with no file at any peer.
-    pub fn file_deleted(&self, job: JobId) -> Checked {
-        require(self.was_forgotten(job), Durable, || {
+    /// A file is also swept, if its job was never acknowledged or has no record left.
+    pub fn file_deleted(&self, job: JobId, jobs: &[Job], world: &World) -> Checked {
+        let mut records = world.machines.iter().filter_map(|machine| machine.disk.get(Key::Job(job)));
+        let lives_on = jobs.iter().any(|it| it.id == Some(job) && it.acknowledged)
+            && records.any(|record| protocol::is_intact(record));
+        require(self.was_forgotten(job) || !lives_on, Durable, || {
             format!("the file of {job} was deleted before any disk had the job as forgotten")
         })
     }

@@ -67,7 +67,7 @@ impl Checks {
                 }
                 self.durability.synced(machine, *key, world);
             }
-            Sighting::Deleted(protocol::Key::File(job)) => self.durability.file_deleted(*job)?,
+            Sighting::Deleted(protocol::Key::File(job)) => self.durability.file_deleted(*job, jobs, world)?,
             Sighting::Noted(note) => {
                 self.reads.lost_disks.noted(note);
                 completion::note(note, jobs, world)?;
