@@ -84,7 +84,7 @@ fn a_large_file_goes_up_and_comes_down_over_a_line_that_never_lasts_for_half_of_
 
     let export = runtime.block_on(client.export(answer["job"].as_str().unwrap())).unwrap();
     assert!(export.len() > 8 << 20 && api::Export::unpack(&export).unwrap().1);
-    let parameters = api::RestoreParameters { ticket: None, trust: None };
+    let parameters = api::RestoreParameters::default();
     assert!(runtime.block_on(client.restore(&parameters, export)).unwrap().restored.is_some());
 }
 
