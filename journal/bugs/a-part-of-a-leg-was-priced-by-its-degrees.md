@@ -10,6 +10,6 @@ Class 1. Fixed.
 
 **Not chosen.** Measuring every foot. That takes three geodesics for each, and moves cents in every variant of an older instance.
 
-**Cost.** A variant of an instance from 0.6 with a slanting straight of over a kilometre or two may be priced anew, and then says so.
+**Cost.** An instance says how its spots were placed, so that a variant of one from 0.6 keeps its prices. Without that, such a variant showed 0.62 of a difference that was not its change's.
 
 **Test.** `each_part_of_a_long_leg_in_degrees_costs_its_length` in `crates/maps/tests/imports/long_legs.rs`.

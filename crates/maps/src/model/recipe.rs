@@ -44,6 +44,9 @@ pub struct Recipe {
     /// Whether its drops keep out of other sites' buildings. Up to 0.5 they did not.
     #[serde(default)]
     pub(super) spares_buildings: bool,
+    /// Whether a spot on a long leg is placed by its metres. Up to 0.6 it went by its degrees.
+    #[serde(default)]
+    pub(super) measures_spots: bool,
     pub(super) notes: Vec<String>,
 }
 

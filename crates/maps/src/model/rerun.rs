@@ -111,6 +111,7 @@ impl Recipe {
         let mut streets = Streets::new(ways, nodes, all, self.tracing());
         streets.is_of_this_release = self.taps_every_wall;
         streets.spares_buildings = self.spares_buildings;
+        streets.measures_spots = self.measures_spots;
         Some(streets)
     }
 

@@ -113,6 +113,7 @@ impl Survey {
             Graph::of_streets(Given { sites: draft, others, straights: &straights }, &streets, budget)?;
         let metres: f64 =
             streets.pieces.iter().filter(|piece| piece.is_used).map(|piece| piece.metres()).sum();
+        let measures_spots = streets.measures_spots;
         let (spare, &Streets { tracing, is_of_this_release: taps_every_wall, spares_buildings, .. }) =
             (Some(Spare::of(&streets)), &streets);
         // The drops and the legend will take the room of what is done with.
@@ -168,6 +169,7 @@ impl Survey {
             edition: edition(tracing),
             taps_every_wall,
             spares_buildings,
+            measures_spots,
             notes: own_notes,
         };
         // From the end, so that neither the sites nor the entries are ever there twice.

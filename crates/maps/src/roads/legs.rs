@@ -85,10 +85,10 @@ impl Legs {
         Leg { ends, piece: course[0].piece, metres, strides: first..self.strides.len() }
     }
 
-    pub fn spot(&self, leg: usize, share: f64, pieces: &[Piece]) -> Spot {
+    pub fn spot(&self, leg: usize, share: f64, is_measured: bool, pieces: &[Piece]) -> Spot {
         let leg = &self.all[leg];
         let (strides, at) = (&self.strides[leg.strides.clone()], earth::between(leg.ends, share));
-        let metres = if leg.is_skewed() && 0.0 < share && share < 1.0 {
+        let metres = if is_measured && leg.is_skewed() && 0.0 < share && share < 1.0 {
             let (start, afar) = (|own: &Stride| own.ends(pieces)[0].0, earth::metres(leg.ends[0], at));
             let passed =
                 strides[1..].partition_point(|own| earth::metres(leg.ends[0], start(&own.0)) <= afar);

@@ -32,6 +32,8 @@ pub struct Streets {
     pub is_of_this_release: bool,
     /// False likewise for 0.5, whose drops ran through other sites' buildings, and which linked fewer lines that touch.
     pub spares_buildings: bool,
+    /// False likewise for 0.6, which placed a spot on a long leg by its degrees.
+    pub measures_spots: bool,
     /// Straight new cable across a gap between two nodes.
     pub links: Vec<[usize; 2]>,
     /// So many of them, at the start, are between roads.
@@ -63,6 +65,7 @@ impl Streets {
             tracing,
             is_of_this_release: true,
             spares_buildings: true,
+            measures_spots: true,
             links: Vec::new(),
             gaps: 0,
             cuts,
@@ -168,7 +171,7 @@ impl Streets {
     }
 
     pub fn spot(&self, segment: Segment, share: f64) -> Spot {
-        self.legs.spot(segment, share, &self.pieces)
+        self.legs.spot(segment, share, self.measures_spots, &self.pieces)
     }
 
     /// Of each segment of the wanted pieces that is within so many metres, nearest first.

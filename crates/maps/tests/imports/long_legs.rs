@@ -114,3 +114,17 @@ fn a_straight_and_its_copy_in_degrees_are_one_road() {
     let graph = |file: String| file.split_once("SECTION Graph").unwrap().1.to_owned();
     assert_eq!(graph(both.run(&Budget::unlimited()).unwrap().file), graph(town.plan().file));
 }
+
+#[test]
+fn a_variant_keeps_the_prices_of_its_original_whichever_release_made_that() {
+    let sites = "id,lat,lon,source\nx,68,20,1\na,68.02,20.05,0\nb,68.03,20.075,0\n".into();
+    let roads = layer([feature("LineString", json!([[20, 68], [20.1, 68.04]]), json!({"highway": "track"}))]);
+    let [old, new] = [
+        Solved::new(include_str!("of-0.6/long-leg.stp").into()),
+        Town { roads, sites, ..Town::default() }.plan(),
+    ];
+    assert!(new.cost - old.cost > 0.4);
+    for plan in [old, new] {
+        assert_eq!(plan.what_if(json!({"site": ["a=serve"]})).cost, plan.cost);
+    }
+}
