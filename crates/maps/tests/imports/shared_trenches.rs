@@ -327,6 +327,20 @@ fn a_dead_end_that_is_drawn_twice_is_dug_once() {
     }
 }
 
+#[test]
+fn two_straight_routes_that_share_three_kilometres_of_ten_make_no_ring() {
+    let [x, a, b, c] = [[0.0, 0.0], [7e3, 2.0], [1e4, 0.0], [17e3, 2.0]];
+    let town =
+        |(id, at): (&str, Metres)| point(at, json!({"id": id, "source": id == "x", "protect": id == "b"}));
+    let towns = layer([("x", x), ("a", a), ("b", b), ("c", c)].map(town));
+    let near: [&[Metres]; 4] = [&[x, b], &[a, c], &[x, [3e3, 4e3], a], &[b, [14e3, -4e3], c]];
+    let far = line(&[x, [9e3, -9e3], c], json!({"cost": 100}));
+    let routes = layer(near.map(|course| line(course, json!({"cost": 10}))).into_iter().chain([far]));
+    let import = Import { towns: Some(dataset(&towns)), routes: Some(dataset(&routes)), ..Import::default() };
+    let plan = Solved::new(import.run(&Budget::unlimited()).unwrap().file);
+    assert!(plan.cost > 100.0, "{}", plan.cost);
+}
+
 /// Blocks whose streets have pavements, copies and ducts here and there, and some of which fork sharply.
 fn doubled_village(seed: u64) -> Town {
     let dice = &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed);

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 const MOST_TANGENT: f64 = 0.268;
 /// Two lines whose courses are known share a trench within a lane's width. A surveyed duct may be [`NEAR_METRES`] off.
 const LANE_METRES: f64 = 3.5;
-/// A drawn line that keeps beside a straight route between towns for so long does not merely cross it.
+/// A line that keeps beside a straight route between towns for so long does not merely cross it.
 const SKETCH_METRES: f64 = 1000.0;
 /// Any nearer, and a line lies on another.
 const ON_METRES: f64 = 0.5;
@@ -73,9 +73,7 @@ pub fn overlaps(
     let found = |own: usize| {
         let mut all = beside(own, &|other| width(own, other))?;
         if is_sketch(own) {
-            all.retain(|&(other, overlap)| {
-                overlap.metres > SKETCH_METRES || is_half(lines, [own, other], overlap)
-            });
+            all.retain(|&(other, overlap)| follows(lines, [own, other], overlap));
             all.extend(sketches.along(own, |other| width(own, other))?);
         }
         Ok(Vec::from_iter(
@@ -97,11 +95,12 @@ pub fn overlaps(
     Ok(all)
 }
 
-fn is_half(lines: &[Line], pair: [usize; 2], overlap: Overlap) -> bool {
-    2.0 * overlap.metres > lines[pair[0]].metres.min(lines[pair[1]].metres)
+/// Of two lines, of which one is a sketch.
+fn follows(lines: &[Line], pair: [usize; 2], overlap: Overlap) -> bool {
+    overlap.metres > SKETCH_METRES || 2.0 * overlap.metres > lines[pair[0]].metres.min(lines[pair[1]].metres)
 }
 
-/// Straight lines between towns, by their ends. They may all cross, but half of one lies on another only if an end does.
+/// Straight lines between towns, by their ends. They may all cross, but one follows another only from an end on.
 struct Sketches<'a> {
     lines: &'a [Line],
     ends: Vec<(Position, Vec<usize>)>,
@@ -134,7 +133,7 @@ impl<'a> Sketches<'a> {
             ends.filter(|end| frame.place(end.0)[1].abs() <= 3.0 * NEAR_METRES).flat_map(|end| &end.1);
         let beside = |&other: &usize| {
             let overlap = frame.overlap(leg(other), width(other).filter(|_| other != own)?)?;
-            is_half(self.lines, [own, other], overlap).then_some((other, overlap))
+            follows(self.lines, [own, other], overlap).then_some((other, overlap))
         };
         Ok(others.filter_map(beside).collect())
     }
