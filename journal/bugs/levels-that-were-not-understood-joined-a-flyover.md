@@ -6,7 +6,7 @@ Class 1. Fixed.
 
 **Cause.** Only `.0` was stripped, a blank had no mark, and a place in doubt was joined unsaid.
 
-**Fix.** Any whole number is a level. A blank is the ground if no file writes that, or if two blank ends meet. Words part roads as nodes do. Any other place whose levels differ is reported.
+**Fix.** Any whole number is a level. A blank is the ground where two blank ends meet. Taking a single one for it cut a private road from a network whose ground is 1. Words part roads as nodes do. Any other place whose levels differ is reported.
 
 **Cost.** One more pass over the ends of such a network.
 

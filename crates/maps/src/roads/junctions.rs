@@ -31,7 +31,9 @@ impl Ends {
         let nodes =
             || OURS.headings.end_nodes.iter().find_map(|[first, last]| Some([own(first)?, own(last)?]));
         let levels = levels.map(|pair| pair.each_ref().map(|name| own(name).unwrap_or_else(|| name.clone())));
-        levels.map(Self::Levels).or_else(|| nodes().map(Self::Nodes))
+        let is_pair = |pair: &[String; 2]| pair.iter().all(|name| headings.contains(name));
+        let nodes = nodes().filter(|_| !levels.as_ref().is_some_and(is_pair));
+        nodes.map(Self::Nodes).or(levels.map(Self::Levels))
     }
 
     pub fn read(&self, polyline: &[Position], fields: &Fields) -> Marks {
@@ -87,7 +89,7 @@ impl Marked {
         part(&self.levels, true, lines)
     }
 
-    /// An end with no level is on the ground if the files never write that, or if a road leads on from it with none too.
+    /// An end with no level is on the ground if a road leads on from it with none too.
     fn mark_ground(&mut self, lines: &[Line]) {
         let raised = self.levels.iter().filter(|own| own.text != GROUND);
         let mut blanks = HashMap::from_iter(raised.map(|own| (own.place(lines), Vec::new())));
@@ -101,8 +103,7 @@ impl Marked {
                     .for_each(|(all, own)| all.push(Mark { text: GROUND.into(), ..own }));
             }
         }
-        let is_written = self.levels.iter().any(|own| own.text == GROUND);
-        self.levels.extend(blanks.into_values().filter(|own| own.len() > 1 || !is_written).flatten());
+        self.levels.extend(blanks.into_values().filter(|own| own.len() > 1).flatten());
     }
 }
 

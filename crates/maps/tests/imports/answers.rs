@@ -36,6 +36,8 @@ fn a_list_of_statuses_beats_our_own_words() {
     }
     let ducts = cables(&[json!({"status": "inactive"}), json!({"status": "operational"})]);
     answered(ducts, &["built status=operational"]).plan().assert_costs(100.0);
+    let ducts = cables(&[json!({"status": "operational"}), json!({"status": "planned"})]);
+    answered(ducts, &["built all", "built status=planned"]).plan().assert_costs(0.0);
 }
 
 #[test]
@@ -108,6 +110,8 @@ fn all_of_a_cell_is_its_date() {
         "01.01.2026 - 31.12.2034",
         "2026-01-01;2034-01-01",
         "30-01-12",
+        "10-12 Mar 34",
+        "01/26-12/34",
         "20260101-20341231",
         "1 Jan 26 - 3 May 34",
     ] {

@@ -37,7 +37,7 @@ fn a_side_road_meets_a_straight_of_any_length_and_heading() {
     let mut dice = rand_pcg::Pcg64Mcg::seed_from_u64(1);
     for _ in 0..20 {
         let (metres, (east, north)) =
-            (dice.random_range(2e3..3e4), dice.random_range(0.0..6.28f64).sin_cos());
+            (dice.random_range(2e3..3e4), dice.random_range(0.0..std::f64::consts::TAU).sin_cos());
         let (share, at) = (dice.random_range(0.2..0.8), |own: f64| [own * east, own * north]);
         let fork = at(share * metres);
         let end = [fork[0] + 900.0 * north, fork[1] - 900.0 * east];

@@ -284,3 +284,23 @@ fn an_empty_tile_has_its_headings_and_a_file_of_no_bytes_is_none() {
     solved([&[roads, b"wkt,highway\n".into()], &tiles, &[]], &Hints::default()).unwrap().assert_costs(100.0);
     assert!(count(&[full, Vec::new()], &[]).unwrap_err().contains("b.json: there are no sites"));
 }
+
+#[test]
+fn half_a_pair_of_levels_hides_no_nodes_and_one_blank_end_is_not_cut_off() {
+    let (sites, mut all) = ([sites(&[[0., 0.], [500., -300.]])], links("node", NODES));
+    all.iter_mut().for_each(|own| own["properties"]["from_level"] = 0.into());
+    solved([&[layer(all)], &sites, &[]], &Hints::default()).unwrap().assert_costs(2400.0);
+    let roads = [layer(links("level", [["1"; 2]; 5])[..2].to_vec()), lines(&[&[[500., 0.], [500., -300.]]])];
+    solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(800.0);
+}
+
+#[test]
+fn a_tile_whose_column_is_blank_does_not_escape_the_answer() {
+    let tile =
+        |east: f64, zone| format!("lon,lat,zone\n{},48,{zone}\n", degrees([east, 0.0])[0]).into_bytes();
+    let hints = Hints { serve: vec!["zone=North".into()], ..Hints::default() };
+    let plan = solved([&ring(), &[tile(0.0, "North"), tile(900.0, "")], &[]], &hints);
+    known::fails("a-tile-of-blanks-escapes-the-answer", "it is served", || {
+        assert!(!plan.is_ok_and(|own| own.cost > 1.0), "it is served");
+    });
+}

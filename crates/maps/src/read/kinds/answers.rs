@@ -67,6 +67,8 @@ pub struct Answer<'a> {
     pub has_heading: bool,
     /// Whether the column has one of the values. If not, it is no answer for this layer.
     pub is_met: bool,
+    /// Whether `all` is given too, so that it only adds to what counts.
+    pub adds: bool,
 }
 
 fn fits(given: &str, value: &str) -> bool {
@@ -85,6 +87,7 @@ impl<'a> Answer<'a> {
     ) -> Self {
         let (mut answer, mut all) = (Self::default(), Vec::new());
         for (whole, text) in given {
+            answer.adds |= text == ALL;
             let (list, value) = match text.split_once('=') {
                 Some((name, value)) if is_same_word(name.trim_end_matches('!'), heading) => {
                     answer.has_heading = true;

@@ -120,7 +120,7 @@ impl Reading<'_> {
                 Says::Nothing
             }
             // A bare code adds to our words.
-            (_, Says::There) if is_status && !answer.has_heading => Says::There,
+            (_, Says::There) if is_status && (!answer.has_heading || answer.adds) => Says::There,
             (_, Says::NotThere) => Says::NotThere,
             _ => there(answer.keeps_rest(value)),
         }
