@@ -20,6 +20,7 @@ Read these five first:
 
 | The protocol | |
 |---|---|
+| [one-tree](one-tree.md) | How one of several equally cheap trees is chosen, and why an order by digest would not do |
 | [circles](circles.md) | Finding files that import each other, and what made them |
 | [layers](layers.md) | How the protocol was put in layers without changing a message |
 | [ledger](ledger.md) | One trie holds finished work, bounds and counts, and settles rival splits |
@@ -153,6 +154,9 @@ Read these five first:
 | [longest-route](longest-route.md) | The plain optimum first, then annealing and route cuts |
 | [districts](districts.md) | A country's longest route, solved district by district and bounded cell by cell |
 | [lengths-in-an-instance](lengths-in-an-instance.md) | How a file states lengths and limits |
+| [trenches](trenches.md) | Which lines share a trench, and what becomes of them: a neck where that is exact, and otherwise one gives way |
+| [lifting-a-rule](lifting-a-rule.md) | No rule deletes an edge, and a typed record keeps what the sections cannot say |
+| [solvers-contract](solvers-contract.md) | What every solver owes the engine, and what a checkpoint holds |
 | [rings](rings.md) | Protected sites: why the first solver lost to its prototype, zero-half cuts, dives, and ducts along roads |
 | [asking-once](asking-once.md) | Published schemas are data, and any other column of kinds is asked about |
 | [published-formats](published-formats.md) | GeoParquet, FlatGeobuf, and layers in several files |
@@ -215,6 +219,8 @@ Read these five first:
 | [time-left](time-left.md) | The time left, from samples of what is open |
 | [lower-bound](lower-bound.md) | A lower bound that moves, and a gap that prunes |
 | [reading-files](reading-files.md) | One ledger for all that is read, one binding of columns, and no default for a status |
+| [one-gate](one-gate.md) | Only a plan that the checker has passed is drawn |
+| [seals](seals.md) | An output replaces only what it can show to be an unchanged output |
 | [laws-of-figures](laws-of-figures.md) | Which edges a cable is, and which free edges a plan has |
 
 | Testing and measuring | |

@@ -45,8 +45,9 @@ def test_a_study_has_the_equipment_and_the_business_case(instance, tmp_path):
         "flats": (True, "x-C1"),
     }
     assert (last := study.curve(**CASE)[-1]).margin == 10_000 - last.spend
-    with pytest.raises(ValueError, match="is an input"):
+    with pytest.raises(ValueError, match="would be lost"):
         study.write(study.plan, equipment=sheet, bill=sheet)
+    assert sheet.read_text(encoding="cp1252") == SHEET
 
 
 LIMITED = "id,lat,lon,source,capacity,premises\nx,48,9,1,{},\ny,48,9.02,1,3,\na,48,9.002,,,4\nb,48,9.004,,,3\n"

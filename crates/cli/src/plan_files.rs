@@ -175,7 +175,6 @@ impl PlanFiles {
         detail.outlook =
             Outlook::new(Assumptions { take_up, yearly_revenue: *yearly_revenue, years: *years, discount })?;
         if let Some(path) = &self.equipment {
-            output::ensure_usable(self.paths(), &[path])?;
             let name = &path.display().to_string();
             let bytes = &std::fs::read(path).with_context(|| name.clone())?;
             detail.equipment = Some(Catalogue::read(&Source { name, bytes }.into(), &Budget::unlimited())?);

@@ -12,7 +12,7 @@ const STATUSES = {
     "wary",
     "Proved for the rounded costs. A cheaper tree may exist, but none below the lower bound.",
   ],
-  infeasible: ["No plan", "bad", "Proved: these routes cannot join all that must be served."],
+  infeasible: ["No plan", "bad", "Proved: these routes cannot join all that must be served, within any capacities."],
   time_limit: ["Unproved", "wary", "Stopped at its time limit or gap. A cheaper tree may exist."],
   cancelled: ["Cancelled", "plain", "Stopped by hand. A cheaper tree may exist."],
   failed: ["Failed", "bad", "The solver failed."],
