@@ -11,21 +11,41 @@ use std::sync::{Mutex, PoisonError};
 
 /// A shorter one is not worth a round trip before it.
 const LEAST_RESUMED_BYTES: usize = 8 << 20;
+/// A peer that keeps losing an upload must not be tried for ever.
+const MOST_LOSSES: usize = 5;
 
 /// One upload, over all its tries.
 pub struct Sending<'a> {
     call: &'a Call,
     /// With the call that asks how much of it a peer has.
     hash: Option<(blake3::Hash, Call)>,
-    /// The furthest place from which a try has begun, at each peer.
-    furthest: Mutex<HashMap<String, usize>>,
+    /// By peer.
+    marks: Mutex<HashMap<String, Mark>>,
+}
+
+/// The furthest place from which a try has begun, since the peer last lost what it held.
+#[derive(Default)]
+struct Mark {
+    furthest: Option<usize>,
+    losses: usize,
+}
+
+impl Mark {
+    /// Whether a try from there is progress.
+    fn advance(&mut self, held: Option<usize>) -> bool {
+        let (is_further, is_loss) = (held > self.furthest, held.is_some() && held < self.furthest);
+        if is_further || is_loss && self.losses < MOST_LOSSES {
+            (self.furthest, self.losses) = (held, self.losses + usize::from(is_loss));
+        }
+        is_further
+    }
 }
 
 impl<'a> Sending<'a> {
     pub fn new(call: &'a Call, ticket_query: &str) -> Self {
         let hash = (call.body.len() >= LEAST_RESUMED_BYTES).then(|| blake3::hash(&call.body));
         let question = |hash| Call::new(Method::GET, format!("/v1/uploads/{hash}?{ticket_query}"));
-        Self { call, hash: hash.map(|hash| (hash, question(hash))), furthest: Mutex::default() }
+        Self { call, hash: hash.map(|hash| (hash, question(hash))), marks: Mutex::default() }
     }
 
     /// It stays with the peer for as long as each try gets further. An earlier process may have made the first.
@@ -47,12 +67,9 @@ impl<'a> Sending<'a> {
         let mut held = received().await;
         loop {
             let offset = held.unwrap_or(0);
-            let is_further = held > lock(&self.furthest).get(peer).copied();
+            let is_further = lock(&self.marks).entry(peer.to_owned()).or_default().advance(held);
             // If the line goes silent, this is dropped in the middle of its try.
-            let _progress = is_further.then(|| {
-                lock(&self.furthest).insert(peer.to_owned(), offset);
-                OnDrop(&on_progress)
-            });
+            let _progress = is_further.then(|| OnDrop(&on_progress));
             let headers = vec![(UPLOAD_HASH, hash.to_string()), (UPLOAD_OFFSET, offset.to_string())];
             let rest = Call { body: call.body.slice(offset..), headers, ..call.clone() };
             pulse.beat(Stage::Asking);
@@ -140,4 +157,12 @@ fn replies_that_differ_are_never_spliced() {
     assert!(part.add(&old, 0, b"abc").unwrap() && !part.add(&new, 0, b"AB").unwrap());
     assert!(part.add(&old, 2, b"cd").is_err() && part.add(&new, 1, b"BCD").unwrap());
     assert_eq!(part.bytes, b"ABCD");
+}
+
+#[test]
+fn an_upload_that_began_again_makes_progress_but_not_for_ever() {
+    let mut mark = Mark::default();
+    assert_eq!([0, 6, 6, 0, 1].map(|held| mark.advance(Some(held))), [true, true, false, false, true]);
+    let again = (0..100).filter(|_| !mark.advance(Some(0)) && mark.advance(Some(1)));
+    assert_eq!(again.count(), MOST_LOSSES - 1);
 }
