@@ -119,7 +119,7 @@ On Lauf with 120 protected sites that takes the plan from 8.54 million to 6.48 i
 - Moving the duct onto the road loses the cost of its links, so a plan could not be built for its price.
 - We keep both, and sever the dearer wherever it would close a cycle. Every plan is then as dear as it says. The optimum is over fewer plans, and the answer counts the length that gave way.
 
-A line gives way if more than half of its run between junctions lies within 10 m and 30 degrees of a cheaper one that is on a cycle. Judged edge by edge, a fork that begins beside a duct would be cut off.
+[A later pass](trenches.md) has replaced this rule: a line gives way if more than half of its run between junctions lies within 10 m and 30 degrees of a cheaper one that is on a cycle. Judged edge by edge, a fork that begins beside a duct would be cut off.
 Lauf with its 35 ducts and all sites protected has 3.8 km of such lines, and is proved in 9 s.
 
 ## On 32 cores

@@ -6,12 +6,17 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [A ban takes a duct that parts slowly from the road](a-ban-takes-a-duct-that-parts-slowly.md) | Open |
+| [A protected plan that is given back digs a little more, mostly at its exchange](a-built-ring-digs-at-its-exchange.md) | Open |
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
+| [A line gives way in a shared trench, though the best plan could have used it safely](a-line-gives-way-to-a-ring-that-it-could-pass.md) | Open |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
+| [A tile of blanks escapes an answer](a-tile-of-blanks-escapes-the-answer.md) | Open |
+| [An exchange takes over the cable of another's customers, if those are not listed again](an-exchange-takes-an-unlisted-customers-cable.md) | Open |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
+| [A ban is proved to leave a protected site no plan, though it has another drop](a-ban-cuts-off-a-protected-site.md) | Fixed |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
+| [A ban took a duct that parts slowly from the road](a-ban-takes-a-duct-that-parts-slowly.md) | Fixed |
 | [A banned drop took a neighbour's built one](a-ban-took-a-neighbours-built-drop.md) | Fixed |
 | [A ban by line took more than was named](a-ban-took-more-than-its-line.md) | Fixed |
 | [A drop was laid across a forbidden railway whose layer did not say that it was one](a-barrier-of-no-kind-barred-nothing.md) | Fixed |
@@ -20,15 +25,18 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A bridge over a bend was joined to it](a-bridge-over-a-bend-was-joined-to-it.md) | Fixed |
 | [A budget of `500.000` was 500](a-budget-of-500-000-was-500.md) | Fixed |
 | [A building whose outer way was tagged too was two sites](a-building-tagged-twice.md) | Fixed |
+| [A plan's cable is joined to a town that it only passed by](a-built-cable-meets-a-town-that-it-passed.md) | Fixed |
 | [A building's built drop was cut short, or passed over](a-built-drop-lost-to-a-neighbours.md) | Fixed |
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
 | [A built part of a drop was dug twice if it began under a building](a-built-drop-under-a-building-was-dug-twice.md) | Fixed |
 | [A built `Drop` served the neighbours](a-built-drop-with-a-capital.md) | Fixed |
+| [A built ring was cut at a hairpin, and dug again](a-built-ring-was-cut-at-a-hairpin.md) | Fixed |
 | [Existing cable that was drawn along a bridge was linked to the road beneath](a-cable-along-a-bridge-met-the-road-beneath.md) | Fixed |
 | [Existing cable that ended on a bridge was linked to the road beneath](a-cable-came-down-from-a-bridge.md) | Fixed |
 | [A cable that two earlier plans held no longer served the site at its end](a-cable-in-two-plans-lost-its-last-site.md) | Fixed |
 | [A rate card that labels a few rows had those off](a-cards-few-labels-turned-their-rows-off.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
+| [A closed candidate takes its building's premises along](a-closed-candidate-takes-its-building-along.md) | Fixed |
 | [A candidate exchange that stays closed lends its drops as a shortcut](a-closed-exchange-lends-its-drops.md) | Fixed |
 | [`--built 1` freed cable with `abandoned=1`](a-code-for-built-freed-abandoned-cable.md) | Fixed |
 | [A column that was added to a published schema was not asked about](a-column-added-to-a-schema-is-not-asked-about.md) | Fixed |
@@ -40,23 +48,33 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A curve left another map's plan in place](a-curve-left-another-maps-plan.md) | Fixed |
 | [A curve never asked again for a missing solve](a-curve-never-asked-again.md) | Fixed |
 | [A curve proved a coverage impossible that could be met](a-curve-sought-all-premises-on-the-wrong-part.md) | Fixed |
+| [A curve's plan broke the capacities, and was called optimal](a-curves-plan-broke-the-capacities.md) | Fixed |
 | [A zipped Shapefile with a flipped bit was imported as another map](a-damaged-archive-was-another-map.md) | Fixed |
 | [Cable with a date under `decommissioned` was free](a-date-of-removal-left-cable-free.md) | Fixed |
 | [A date that is yet to come, under `built` or `install_date`, counted as built](a-date-to-come-counts-as-built.md) | Fixed |
+| [A cell's first three numbers were its date, and a date of laying undid an end](a-date-was-its-first-three-numbers.md) | Fixed |
 | [A decimal comma made two targets](a-decimal-comma-made-two-targets.md) | Fixed |
 | [An edge that was deleted by hand shifted the whole map](a-deleted-edge-shifted-the-map.md) | Fixed |
 | [AddressBase's historical addresses were served](a-demolished-house-was-served.md) | Fixed |
 | [Cable whose `source` is a design was taken as built](a-design-was-taken-as-built.md) | Fixed |
+| [A discount rate shortened the payback](a-discount-shortened-the-payback.md) | Fixed |
 | [A site paid for a drop to a spot that was within its reach](a-drop-hid-a-spot-within-reach.md) | Fixed |
 | [A drop was dug through a neighbour's house](a-drop-is-dug-through-a-neighbours-house.md) | Fixed |
 | [A drop missed a narrow gap between areas to avoid](a-drop-misses-a-narrow-gap.md) | Fixed |
 | [With a reach, `--transit` and no exchange, a plan could lie in a field and meet no road](a-drop-through-a-site-met-no-road.md) | Fixed |
+| [A search that failed said that there is no such site](a-failed-search-found-no-site.md) | Fixed |
 | [A familiar heading silenced the questions about a file](a-familiar-heading-silenced-questions.md) | Fixed |
+| [A file that was cut short lost its note](a-file-cut-short-lost-its-note.md) | Fixed |
+| [A flyover in two files was a junction](a-flyover-in-two-files-was-a-junction.md) | Fixed |
 | [Forbidding the road beyond a bridge joined the road before it to that bridge](a-forbidden-road-joined-a-bridge.md) | Fixed |
 | [A variant still cut a road where a forbidden side road had met it](a-forbidden-side-road-left-its-junction.md) | Fixed |
 | [A forced cable took 5 cm of another duct](a-forced-cable-took-a-speck-of-its-neighbour.md) | Fixed |
+| [To force a candidate's drop lets cable through its closed plot](a-forced-drop-lends-a-candidates-plot.md) | Fixed |
+| [With capacities, a forced route overfilled an exchange, or was paid for and not laid](a-forced-route-joined-two-exchanges.md) | Fixed |
 | [A forced route was paid for beside its built cable](a-forced-route-left-its-built-cable.md) | Fixed |
+| [A forced route gave a site a route over its limit](a-forced-route-lengthened-a-route.md) | Fixed |
 | [A plan for one site forgot that site's built drop](a-free-dead-end-hid-a-plans-only-drop.md) | Fixed |
+| [The next quarter fills a full exchange again, or unplugs its customers](a-full-exchange-is-filled-again.md) | Fixed |
 | [A gnomonic system had two meanings](a-gnomonic-system-had-two-meanings.md) | Fixed |
 | [`Opening Cost` was not read as `opening_cost`](a-heading-in-words-was-not-read.md) | Fixed |
 | [A tariff that a row above hid was only warned of](a-hidden-tariff-was-only-warned-of.md) | Fixed |
@@ -71,6 +89,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A plan that was given back beside its layer of duct lost joints, and short drops](a-layer-took-a-plans-joints-away.md) | Fixed |
 | [A layer's name was taken for a level](a-layers-name-was-taken-for-a-level.md) | Fixed |
 | [An id of 16 digits in a workbook lost its last](a-long-id-in-a-workbook-was-rounded.md) | Fixed |
+| [A long leg of a file in metres was taken to be straight in degrees](a-long-leg-was-straight-in-degrees.md) | Fixed |
 | [A longer row for 1.1 priced the code 1.10](a-longer-row-took-code-1-10.md) | Fixed |
 | [`POP Mairie` under `source` passed for an origin](a-mark-at-a-town-hall-passed-for-an-origin.md) | Fixed |
 | [`OLT` or `POP` under `source` passed for an origin](a-mark-passed-for-an-origin.md) | Fixed |
@@ -80,6 +99,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A variant's new tariff lost to a row with more conditions, and "changed nothing"](a-new-tariff-lost-to-a-fuller-row.md) | Fixed |
 | [A northing under `X` moves the towns](a-northing-under-x-moves-the-towns.md) | Fixed |
 | [A note of progress was told from a road's attribute only by its heading](a-note-of-progress-is-told-by-its-heading.md) | Fixed |
+| [A part of a long leg was priced by its share of the degrees](a-part-of-a-leg-was-priced-by-its-degrees.md) | Fixed |
 | [Beside a penalty, `--round auto` left a plan with prizes no digits](a-penalty-took-the-digits-of-a-plan.md) | Fixed |
 | [A place on a missing road named another, 600 m away](a-place-named-a-road-far-away.md) | Fixed |
 | [A formula's stored 0 was believed if the workbook said nothing of calculation](a-placeholder-with-no-word-of-calculation.md) | Fixed |
@@ -87,8 +107,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A plan left out built cable that it needed](a-plan-left-out-the-built-drop-that-it-needed.md) | Fixed |
 | [A plan with no cable forgot the duct that serves it](a-plan-with-no-cable-forgets-what-was-built.md) | Fixed |
 | [What a planner had noted of the works in a plan was ignored, or misread](a-plans-notes-of-progress-were-ignored.md) | Fixed |
+| [A plan's sites, imported again, served what had been left out](a-plans-sites-served-what-was-left-out.md) | Fixed |
 | [A cost at a price for each premise was subtracted from another](a-priced-cost-was-subtracted.md) | Fixed |
 | [A `.prj` whose name was in another case was passed over](a-prj-in-another-case-was-passed-over.md) | Fixed |
+| [A protected site's built drop is dug again](a-protected-sites-drop-is-dug-again.md) | Fixed |
 | [A tree from Python kept the figures of the solve that its graph came from](a-python-tree-kept-an-earlier-solves-figures.md) | Fixed |
 | [A quick restore from hard links passed for a backup, and a cancelled job ran again](a-quick-restore-passed-for-a-backup.md) | Fixed |
 | [A comma within quotes after a space moved the later cells](a-quoted-comma-after-a-space-moved-cells.md) | Fixed |
@@ -107,9 +129,13 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A road through a building was dug to its far wall](a-road-was-dug-to-a-buildings-far-wall.md) | Fixed |
 | [A road with an arc was skipped](a-road-with-an-arc-was-skipped.md) | Fixed |
 | [A road's column hid a note whose heading begins alike](a-roads-column-hid-a-note-that-begins-alike.md) | Fixed |
+| [With `--too-far serve`, a built plan is dug again](a-route-that-was-too-far-is-dug-again.md) | Fixed |
 | [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
 | [A GeoJSON shape's own `crs` was passed over](a-shapes-own-crs.md) | Fixed |
+| [A site in two files lost its terms, or counted twice](a-site-in-two-files-lost-its-terms.md) | Fixed |
 | [A drop round the end of a river took a site's straight drops away](a-slanting-drop-took-straight-ones-away.md) | Fixed |
+| [A start lost its parallel edges, and the job ended dearer](a-start-lost-its-parallel-edges.md) | Fixed |
+| [A status in a record, or a meadow in packed tags, was passed over](a-status-in-a-record-was-passed-over.md) | Fixed |
 | [A status in an unknown language, under an unknown heading, counted as built](a-status-in-an-unknown-language-is-built.md) | Fixed |
 | [Cable that is `Pendiente` under `estado` was free](a-status-with-a-capital-was-built.md) | Fixed |
 | [A stream got a class, and was dug](a-stream-got-a-class.md) | Fixed |
@@ -129,25 +155,35 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A layer with each street once for each direction lost its bridges](a-two-way-bridge-was-cut-off.md) | Fixed |
 | [A user's own column was added to an old plan's spend](a-users-column-was-taken-for-a-fee.md) | Fixed |
 | [`--built` was ignored where no column of statuses had its value](a-value-for-built-was-ignored.md) | Fixed |
+| [`--site` closes a required exchange, or moves a paid connection](a-variant-changes-more-of-a-site-than-was-asked.md) | Fixed |
+| [Any variant of a written file with protection deletes its parallel edges](a-variant-deletes-a-written-files-trenches.md) | Fixed |
+| [A site that a variant brings in has lost its protection or its capacity](a-variant-forgets-protection-and-capacity.md) | Fixed |
 | [In Python's tree of a view, an edge had one street's length and another's course](a-views-edge-had-another-streets-course.md) | Fixed |
 | [With a reach, a wide building's built drop was dug again](a-wide-buildings-drop-was-dug-again.md) | Fixed |
 | [A tariff's word for "any" in an unlisted language turned its row off](a-word-for-anything-turns-a-tariff-off.md) | Fixed |
 | [An edge that was added by hand was in no bill](an-added-edge-was-in-no-bill.md) | Fixed |
+| [An answer did not keep just what it said](an-answer-did-not-keep-what-it-said.md) | Fixed |
 | [A cable that one plan had left unbuilt made the next plan's customer pay again](an-earlier-plans-mark-charged-a-later-customer.md) | Fixed |
 | [In Python, an edge with no weight cost 1](an-edge-with-no-weight-cost-one.md) | Fixed |
 | [`what-if` undid an edit by hand, and counted that in a proved difference](an-edit-by-hand-was-undone.md) | Fixed |
 | [An edit of a prize that sites share missed the bill](an-edit-of-a-shared-prize-missed-the-bill.md) | Fixed |
 | [An instance that was saved again lost its legend, or was refused for its start](an-editor-lost-the-legend.md) | Fixed |
+| [With a reach, a variant that changes nothing is cheaper beside a candidate](an-empty-variant-is-cheaper-beside-a-candidate.md) | Fixed |
 | [An exchange was lost to a program's spelling of yes](an-exchange-was-lost-to-its-spelling.md) | Fixed |
+| [An exchange's own revenue is won in every quarter](an-exchanges-revenue-is-won-every-quarter.md) | Fixed |
 | [A bill showed a rate that had not priced its cables, and called the difference rounding](an-old-bill-has-the-new-rate.md) | Fixed |
 | [A second phase that 0.3 wrote rents its own trench](an-old-second-phase-rents-its-own-trench.md) | Fixed |
+| [The next quarter pays an opening twice, or not at all](an-opening-is-paid-twice-or-never.md) | Fixed |
 | [An unknown yes under `source`, beside blanks or a no, marked no exchange](an-unknown-mark-loses-an-exchange.md) | Fixed |
 | [A letter that cannot be seen hid a heading or a class](an-unseen-letter-hid-a-heading.md) | Fixed |
 | [A line was dug whatever its `class` said](any-class-of-road-is-dug.md) | Fixed |
 | [Any four digits under `built` made a cable built](any-four-digits-made-a-cable-built.md) | Fixed |
 | [A ban by place took every route over that place, and named one](ban-by-place-takes-two-routes.md) | Fixed |
+| [Both routes left an exchange in one trench](both-routes-left-an-exchange-in-one-trench.md) | Fixed |
 | [An earlier plan's cable was taken for a tunnel](built-cable-taken-for-a-tunnel.md) | Fixed |
 | [With a reach, a site was not served by the drop that it already had](built-drop-ignored-with-reach.md) | Fixed |
+| [Between towns, the next quarter wins a revenue or pays an opening again](built-towns-are-won-again.md) | Fixed |
+| [Between towns, cable on a route was a second route](cable-on-a-route-was-a-second-route.md) | Fixed |
 | [Beside a plan's cables alone, `compare` said that every site was dropped](cables-alone-dropped-every-site.md) | Fixed |
 | [A plan's cables alone may pay fees again](cables-alone-may-pay-fees-again.md) | Fixed |
 | [A plan's cables alone pay some fees again](cables-alone-pay-some-fees-again.md) | Fixed |
@@ -175,16 +211,20 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A drop ran to the middle of its building](drop-runs-to-the-middle.md) | Fixed |
 | [A map of changes made dropped cable free](dropped-cable-counted-as-built.md) | Fixed |
 | [A site's drops depended on where ways were cut](drops-depend-on-where-ways-are-cut.md) | Fixed |
+| [Two ducts that shared under half of their way carried both routes](ducts-that-shared-under-half-their-way-made-a-ring.md) | Fixed |
 | [Between towns, an earlier plan was stretched to whichever towns now had its ids](earlier-plan-matched-by-id.md) | Fixed |
 | [A plan that was edited by hand was still "the same, and that is proved"](edited-plan-compares-as-proved.md) | Fixed |
 | [Empty properties as a list lost a road](empty-properties-as-a-list-lost-a-road.md) | Fixed |
 | [A scrap of road beside an exchange made an island of the whole town](exchange-beside-a-scrap-of-road.md) | Fixed |
+| [`--exchanges` took the layer `sites`](exchanges-were-read-from-the-layer-of-sites.md) | Fixed |
 | [Existing cable could not be linked where it crossed a road, or ran beside one](existing-cable-crossing-a-road.md) | Fixed |
 | [One more existing cable took a site's drops away, and so raised the optimum](existing-cable-took-drops-away.md) | Fixed |
 | [Between towns, a loose existing cable kept the routes from their towns](existing-cable-unjoins-the-routes.md) | Fixed |
 | [The LP started from an invalid cut, and proved a wrong optimum](false-cut-gives-a-wrong-optimum.md) | Fixed |
 | [Features, attributes and names of layers were passed over without a word](features-dropped-unsaid.md) | Fixed |
 | [A file that was cut short was solved without its groups](file-cut-at-a-section-is-solved.md) | Fixed |
+| [Five kinds of column or tariff were not asked about](five-columns-were-not-asked-about.md) | Fixed |
+| [Flags for the sites were held against each file of sites and exchanges](flags-for-sites-reached-the-exchanges.md) | Fixed |
 | [Addresses at one point each paid for the same trench](flats-each-pay-a-trench.md) | Fixed |
 | [A drop was laid across a railway that the tariffs forbade](forbidden-crossing-is-laid.md) | Fixed |
 | [`--tariff crosses:yes=never` still laid drops across a river that had a row of its own](forbidding-all-crossings-spared-a-river.md) | Fixed |
@@ -200,6 +240,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A KML's placemarks were lost for their folder or their shape](kml-placemarks-were-lost.md) | Fixed |
 | [The table in a placemark's description was hidden, or lost letters](kml-table-was-misread.md) | Fixed |
 | [Last quarter's premises were won again](last-quarters-premises-are-won-again.md) | Fixed |
+| [Levels that were not understood joined a flyover](levels-that-were-not-understood-joined-a-flyover.md) | Fixed |
 | [A job of 0.2 with a loosely written toll showed other edges after the upgrade](loose-tolls-changed-at-the-upgrade.md) | Fixed |
 | [Lower revenue was called a saving](lower-revenue-is-called-a-saving.md) | Fixed |
 | [Minus zero closed an edge](minus-zero-closed-an-edge.md) | Fixed |
@@ -223,8 +264,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [In an extract, a bridge was joined to the road beneath it](osm-bridge-joined-by-position.md) | Fixed |
 | [Two extracts in one file had each shared building twice, and a way in both its versions](osm-extracts-put-together.md) | Fixed |
 | [Ways of an extract were left out with no finding, and deleted ones were used](osm-features-dropped-unsaid.md) | Fixed |
+| [Other maps were held against a job as its variants](other-maps-were-variants.md) | Fixed |
 | [Where two parts of an area to avoid overlapped, cable was laid](overlapping-areas-cancel.md) | Fixed |
 | [The page set a variant beside the newest job of its original's name](page-compares-with-the-wrong-job.md) | Fixed |
+| [Parquet's logical types were not read](parquets-logical-types-were-not-read.md) | Fixed |
 | [A PBF with locations on its ways lost nearly all its roads](pbf-with-locations-on-ways.md) | Fixed |
 | [At a small price, proposed routes cost nothing](proposed-routes-round-to-nothing.md) | Fixed |
 | [Published schemas were misread, with no finding](published-schemas-were-misread.md) | Fixed |
@@ -247,14 +290,21 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A Shapefile's names were read as Windows-1252 without a word](shapefile-names-garbled.md) | Fixed |
 | [Beside a plan's sites alone, `compare` said that every cable was dropped](sites-alone-drop-every-cable.md) | Fixed |
 | [Sites within reach of a plan's middle had routes](sites-beside-the-middle-had-routes.md) | Fixed |
+| [Straight routes between towns were judged wrongly for shared trenches](straight-routes-were-judged-as-drawn.md) | Fixed |
 | [Rows of tariffs priced what they did not name, or nothing, without a word](tariff-rows-misread.md) | Fixed |
 | [The bill misled](the-bill-misled.md) | Fixed |
 | [The first heading that matched won, whatever it held](the-first-heading-won.md) | Fixed |
+| [The page's answer about one file held for another](the-page-answered-for-every-file.md) | Fixed |
 | [The page had seven faults](the-page-had-seven-faults.md) | Fixed |
+| [The page proved a lost site a saving](the-page-proved-a-lost-site-a-saving.md) | Fixed |
+| [The table of `compare` proved a later quarter a saving](the-table-proved-a-later-quarter-a-saving.md) | Fixed |
 | [A comment changed the costs, and `check` certified that](toll-comment-changes-cost.md) | Fixed |
 | [`--transit` did nothing with `--reach`](transit-ignored-with-reach.md) | Fixed |
 | [Two currencies were added up](two-currencies-were-added-up.md) | Fixed |
+| [Where drops overlapped, the metres of `compare` did not add up](two-drops-were-kept-as-one.md) | Fixed |
 | [Two drops that met on a road were one cable](two-drops-were-one-cable.md) | Fixed |
+| [Two forced lines in one trench made a ring](two-forced-lines-made-a-ring.md) | Fixed |
+| [Two roads on one line were two routes](two-roads-on-one-line-made-a-ring.md) | Fixed |
 | [A connection was paid twice, or not at all](two-rules-for-the-same-site.md) | Fixed |
 | [Two studies in one folder gave each other's optimum as proved](two-studies-in-one-folder-swapped-their-plans.md) | Fixed |
 | [Two coordinate systems were still misplaced, and those on a sphere were refused](two-systems-were-still-misplaced.md) | Fixed |
@@ -272,6 +322,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A variant's new tariff lost to the old rows](what-if-tariff-has-no-effect.md) | Fixed |
 | [Repricing a route also priced the cable that was built there](what-if-tariff-prices-existing-cable.md) | Fixed |
 | [An answer to an older version of a file was taken for its optimum](what-if-trusts-a-stale-start.md) | Fixed |
+| [What an answer left out was taken to be gone](what-was-not-wanted-was-taken-to-be-gone.md) | Fixed |
 | [A formula that no spreadsheet had worked out was read as 0](xlsx-formula-read-as-zero.md) | Fixed |
 | [A merged cell counted only for its first row](xlsx-merged-cells-read-as-blank.md) | Fixed |
 
@@ -280,29 +331,34 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A machine that is wiped just as its job stops takes its last second of search with it](a-resumed-job-repeats-some-nodes.md) | Cannot be fixed |
-| [A restore from hard links passes for the disk if a release before 0.5 has run on it since](an-old-release-covers-up-a-restore.md) | Open |
 | [A life that is shorter than one step of a root adds nothing](one-long-step-begins-again.md) | Open |
 | [A lone survivor may lack a job that had just been acknowledged](one-survivor-may-lack-a-new-job.md) | Cannot be fixed |
 | [After `recover` a job may show a worse tree, and a part that was only cut off answers too](recover-beside-a-living-part.md) | Cannot be fixed |
 | [Snapshots of two disks take an answer back while its other holders are away](two-snapshots-take-an-answer-back.md) | Cannot be fixed |
 | [A backup at a moved keeper's old address stood for that keeper](a-backup-at-a-moved-keepers-address.md) | Fixed |
+| [With a certificate, each resume of a country solved all its areas again](a-bookmark-lacks-its-areas-certificates.md) | Fixed |
 | [Behind one address a certificate was spliced from several peers' proofs](a-certificate-was-spliced-from-several-peers.md) | Fixed |
+| [A file with opening costs or capacities saved no search at a stop, and none at all with a certificate](a-checkpoint-lacks-a-relaxation.md) | Fixed |
 | [A backup that was started elsewhere stood for its living original](a-clone-stood-for-its-original.md) | Fixed |
 | [A crash just after a deletion lost the proof that the job's successor was to get](a-crash-after-a-forget-lost-a-late-proof.md) | Fixed |
 | [A proved job left the list when its record was deleted](a-deleted-record-took-a-proved-job-off-the-list.md) | Fixed |
 | [A disk that was rolled back under its running peer was believed alone](a-disk-rolled-back-under-its-peer-had-an-heir.md) | Fixed |
+| [With a longest route and a few large exchanges, runs of 40 s added nothing](a-district-is-one-long-step.md) | Fixed |
 | [A `solve` that failed showed a tree that it had not saved](a-failed-solve-showed-a-tree-that-it-had-not-saved.md) | Fixed |
 | [Exact work that reached a successor with a gap late stayed on one disk](a-gap-kept-exact-work-on-one-disk.md) | Fixed |
 | [A job whose every record was torn dropped out of the list of lost jobs](a-job-with-no-record-left-is-not-listed.md) | Fixed |
 | [A keeper counted before it held the files](a-keeper-counted-before-it-held-the-files.md) | Fixed |
+| [A disk that missed the upgrade replaced a tree that had been shown since](a-late-disk-of-0.6-replaced-a-shown-tree.md) | Fixed |
 | [A peer that was only down during a revocation dropped its proofs, if it happened to ask a new machine](a-late-peer-asks-a-newcomer.md) | Fixed |
 | [A job's later record says less of its upload, and a listed job leaves the list](a-later-record-unsays-the-upload.md) | Fixed |
 | [Forgetting a resumed job deleted what a leaf had searched while it was cut off](a-leaf-dropped-a-forgotten-jobs-search.md) | Fixed |
 | [Empty peers said that there were no jobs, beside a live seed that held them](a-live-seed-passed-for-dead.md) | Fixed |
 | [Two guards of a plan's file went by the name as it was typed](a-log-behind-a-link-went-unseen.md) | Fixed |
 | [A job whose record was lost on every disk stopped the list](a-lost-job-stops-the-list.md) | Fixed |
+| [A new data centre's small peers were ready while the old files were in one](a-new-site-was-ready-without-the-old-files.md) | Fixed |
 | [A plan over HTTP was of an older tree, for good](a-plan-over-http-was-of-an-older-tree.md) | Fixed |
 | [Under Slurm, a job that began before the last had ended started an empty fleet](a-quick-sbatch-started-an-empty-fleet.md) | Fixed |
+| [The pieces of a refused upload kept the disks full](a-refused-uploads-pieces-filled-the-disks.md) | Fixed |
 | [A fleet whose disks were all copied waited for ever for a machine that had been removed](a-removed-machine-stopped-a-copied-fleet.md) | Fixed |
 | [A requeue under Slurm started an empty fleet on other nodes](a-requeue-started-an-empty-fleet.md) | Fixed |
 | [A restored job took the name of a proved one, on another branch of its line](a-restored-job-took-another-branchs-name.md) | Fixed |
@@ -314,8 +370,11 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One retry with the ticket of a fleet that was gone stopped every list](a-stale-ticket-stops-the-list.md) | Fixed |
 | [Keepers that stood still now and then never moved a dead one's weight](a-stall-began-the-grace-again.md) | Fixed |
 | [A stopped job's plan was of an older tree, for 40 s](a-stopped-jobs-plan-was-of-an-older-tree.md) | Fixed |
+| [`may-wipe` let the last copies of a stopped presolve's outputs go](a-stopped-presolves-outputs-were-not-copied.md) | Fixed |
 | [A stopped `solve` showed a tree and a bound that it had not saved](a-stopped-solve-showed-what-it-had-not-saved.md) | Fixed |
 | [An empty machine at a moved keeper's address was taken for that keeper, wiped](a-stranger-at-a-moved-keepers-address.md) | Fixed |
+| [A Python `Study` replaced the user's layer](a-study-replaced-the-users-layer.md) | Fixed |
+| [A blackout left a resumed job with no file](a-successor-was-left-with-no-file.md) | Fixed |
 | [A queued job whose file was torn or deleted left the list without a word](a-torn-file-takes-a-queued-job-off-the-list.md) | Fixed |
 | [A peer that mended a torn plan wrote older ledgers over newer ones](a-torn-plan-put-older-ledgers-back.md) | Fixed |
 | [A plan that waited for its turn was only in memory, for minutes](a-waiting-plan-stays-off-the-disk.md) | Fixed |
@@ -328,7 +387,10 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An export from before 0.5 could take the name from another branch of its line](an-old-export-follows-another-branch.md) | Fixed |
 | [A stored job whose file began with `SECTION StartTree` could not be read](an-old-jobs-start-had-a-longer-name.md) | Fixed |
 | [A peer of 0.2 at a new address could not join an upgraded fleet](an-old-peer-at-a-new-address-stayed-alone.md) | Fixed |
+| [A restore from hard links passes for the disk if a release before 0.5 has run on it since](an-old-release-covers-up-a-restore.md) | Fixed |
 | [An output destroyed the user's own layers](an-output-destroyed-the-users-layers.md) | Fixed |
+| [An output replaced whatever the guard did not know](an-output-replaced-what-the-guard-did-not-know.md) | Fixed |
+| [An output to `/dev/stdout` emptied the file behind it](an-output-to-a-descriptor-emptied-its-file.md) | Fixed |
 | [A deletion that no disk has yet frees the progress of the jobs before it](an-unsynced-forget-frees-a-lines-progress.md) | Fixed |
 | [`solve` deleted its saved run while the answer was only in the page cache](answer-unsynced-when-the-save-goes.md) | Fixed |
 | [A blackout could cost a whole presolve, or a whole search](blackout-loses-the-presolve.md) | Fixed |
@@ -338,6 +400,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A fleet refused to restore its own export](export-cannot-be-restored.md) | Fixed |
 | [On a full disk, writing a plan destroyed the old plan of that name](failed-write-destroys-the-old-plan.md) | Fixed |
 | [Peers whose disks took no writes deleted what their records still needed](failing-disks-delete-the-progress.md) | Fixed |
+| [`forget` took the name of a job that was gone for the start of another's id](forget-took-a-name-for-an-id.md) | Fixed |
 | [Forgetting a resumed job deleted the search of a site that was away](forgetting-cost-a-line-its-late-progress.md) | Fixed |
 | [A site that had proved a job while it was away threw the proof away, if it heard of the deletion before the successor](forgetting-cost-a-line-its-late-proof.md) | Fixed |
 | [Forgetting a resumed job deleted its progress before the successor had stored it](forgetting-costs-the-successor.md) | Fixed |
@@ -365,6 +428,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job that outgrew one machine before and after its restart was set aside](one-restart-ruled-out-all-peers-of-a-size.md) | Fixed |
 | [A gateway believed a second restore on the answers that it got for the first](outsiders-were-asked-once-a-boot.md) | Fixed |
 | [One failed read of a job's file hid it until the peer was restarted](passing-read-error-loses-the-file.md) | Fixed |
+| [Peers showed different optimal trees of one job, and one was on a single disk](peers-showed-different-optimal-trees.md) | Fixed |
 | [Python destroyed an earlier certificate before it had a new one](python-empties-the-certificates-folder.md) | Fixed |
 | [A search that only one peer had the memory for lived on that peer alone](ready-peers-lack-the-progress.md) | Fixed |
 | [The others pass `/readyz` before a returning machine has offered its longer search](ready-peers-overlook-a-longer-search.md) | Fixed |
@@ -439,7 +503,9 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A blackout that also costs one disk of three, or one site's disks of two, needs an operator](a-blackout-and-a-wipe-need-an-operator.md) | Cannot be fixed |
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
+| [A map of over 1,000 sites whose capacities no plan keeps runs until its limit](a-large-hopeless-map-never-ends.md) | Open |
 | [A bare majority refuses if the machine of one of its keepers has just rebooted](a-rebooted-keeper-makes-no-bare-majority.md) | Cannot be fixed |
+| [A refused upload that is not a large job is never swept](a-refused-small-file-is-never-swept.md) | Open |
 | [A peer reads a stopped job's plan from its disk though it has no room for it](a-shrunken-peer-reads-a-stopped-jobs-plan.md) | Open |
 | [A forged certificate can make the checker copy a wide clause at each edit](folds-copy-a-wide-clause.md) | Open |
 | [Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
@@ -455,6 +521,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A site's first cut had a dead arc, and a build with assertions panicked](a-first-cut-had-a-dead-arc.md) | Fixed |
 | [An upload that broke off after a change of keepers stayed on the list](a-floor-outlives-a-broken-upload.md) | Fixed |
 | [A forced route that was cut off named a vertex that the planner never made](a-forced-route-named-a-vertex-of-its-own.md) | Fixed |
+| [A free cable with no place panicked the plan](a-free-cable-with-no-place-panicked.md) | Fixed |
 | [A peer whose disk is full keeps every new file in memory](a-full-disk-fills-the-memory.md) | Fixed |
 | [A peer whose disk is full claims presolves and never starts them](a-full-disk-holds-an-easy-job-up.md) | Fixed |
 | [A job was set aside for a cursor that a cancelled job had left](a-job-was-blamed-for-an-idle-cursor.md) | Fixed |
@@ -466,6 +533,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A million premises with revenues in cents were refused](a-million-revenues-were-refused.md) | Fixed |
 | [A solve under a limit on memory aborted now and then as a thread began](a-new-thread-aborted-a-solve.md) | Fixed |
 | [A peer that booted before its name server exited with the code that no supervisor restarts](a-passing-fault-ended-a-peer-for-good.md) | Fixed |
+| [A pause threw a nested solver away](a-pause-throws-a-nested-solver-away.md) | Fixed |
 | [A peer that once had no threads to spare could never list a tree again](a-peer-lost-its-thread-pool-for-good.md) | Fixed |
 | [A peer never got ready, over an infeasible job whose file was lost](a-peer-owed-a-verdict-that-it-could-not-check.md) | Fixed |
 | [A peer whose limit on data leaves no room for one job's file aborts at every start](a-peer-short-of-memory-aborts-at-every-start.md) | Fixed |
@@ -474,18 +542,23 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A poll took a keeper's old boot for its new one, and its peer refused for ever](a-poll-took-an-old-boot-for-a-new-one.md) | Fixed |
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
 | [Recovered peers were never ready, and could not retire the site that was lost](a-recovered-fleet-was-never-ready.md) | Fixed |
+| [A region's curve ended long after its time limit](a-regions-curve-ended-long-after-its-limit.md) | Fixed |
 | [A bare majority waited for an operator if one of its peers had just been restarted](a-restarted-keeper-made-no-bare-majority.md) | Fixed |
 | [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
 | [A row of large stars stood still](a-row-of-stars-stood-still.md) | Fixed |
+| [The room for a rule's costs was judged by the plain tree, or by floats](a-rule-has-no-room-for-its-costs.md) | Fixed |
+| [A protected city had no plan for minutes, and a region with capacities no bound](a-rule-shows-nothing-for-minutes.md) | Fixed |
 | [A site that lost keys had added ended every peer for good](a-site-from-lost-keys-ended-every-peer.md) | Fixed |
 | [One site with hundreds of drops kept presolve from ending](a-site-with-many-drops-stood-still.md) | Fixed |
 | [A batch was refused for want of a quorum while the fleet was taking it](a-slow-disk-fails-a-batch.md) | Fixed |
+| [Small peers took a country's areas, outgrew them, and took them again](a-small-helper-outgrows-an-area.md) | Fixed |
 | [A small peer of many threads outgrows its memory on another peer's tasks](a-small-helper-outgrows-its-memory.md) | Fixed |
 | [A small peer fetched a stopped job's plan that it had no room for](a-small-peer-fetched-a-stopped-jobs-plan.md) | Fixed |
 | [A crashed node's lock made a Slurm site start with empty directories](a-stale-lock-started-a-slurm-site-empty.md) | Fixed |
 | [A floor that nobody could reach stopped the handovers of a mixed fleet](a-stranded-floor-wedges-a-mixed-fleet.md) | Fixed |
 | [Beside a job that must run alone, a lighter job could wait for ever](a-suspect-never-ends-its-turn.md) | Fixed |
 | [A town with duct, a reach and no exchange stood still](a-town-with-duct-stands-still.md) | Fixed |
+| [A tree whose bytes were those of a stub was never shown](a-tree-that-spelt-the-stub-was-never-shown.md) | Fixed |
 | [Clients timed a whole call, so a slow line or a large job never got its answer](a-whole-call-was-timed.md) | Fixed |
 | [A town with a wide reach waited for an ascent](a-wide-reach-waits-for-an-ascent.md) | Fixed |
 | [A long road that wound evenly overflowed the stack of `import`](a-winding-road-overflowed-the-stack.md) | Fixed |
@@ -534,6 +607,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One planner's batch kept every other planner out](one-batch-keeps-other-users-out.md) | Fixed |
 | [One read that hung kept every peer unready](one-hung-read-kept-every-peer-unready.md) | Fixed |
 | [After a restart, a fleet of one site refuses a job for good](one-site-waits-for-a-second.md) | Fixed |
+| [One user's batch kept another off the links](one-users-batch-kept-another-off-the-links.md) | Fixed |
 | [Very many parallel edges kept a trivial file busy for two minutes](parallel-edges-hang-the-first-tree.md) | Fixed |
 | [Peers that had each aborted once passed an easy job to and fro](peers-pass-a-presolve-to-and-fro.md) | Fixed |
 | [Asking for a large plan took a peer past its memory](plan-of-an-ordinary-file-outgrows-memory.md) | Fixed |
@@ -547,11 +621,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A fine mesh whose root was restored did not get back to its bound](restored-mesh-never-got-back.md) | Fixed |
 | [`check` took the square of the refuted children of a node](retracting-took-the-square.md) | Fixed |
 | [`revoke` hung if the disk of the peer that it asked did](revoke-hung-with-its-peers-disk.md) | Fixed |
+| [Drawing a plan with rings took the square of its sites](second-routes-took-the-square-of-the-sites.md) | Fixed |
 | [On disks that took 1.7 s to sync, a running job could never be read](slow-disks-refuse-while-ready.md) | Fixed |
+| [Small certificates of rings and exchanges took much memory](small-certificates-took-much-memory.md) | Fixed |
 | [A solve that outgrew its memory aborted, though it had a tree](solve-aborted-with-its-tree.md) | Fixed |
 | [An instance with nothing to serve panicked if it was given a start](start-with-no-terminals-panics.md) | Fixed |
 | [A peer that started, or caught up, read every stopped job's plan at once](stopped-jobs-outgrow-memory.md) | Fixed |
 | [The cover bound's first node asked for half of the room that it takes](the-covers-first-node-asked-for-half-its-room.md) | Fixed |
+| [The page kept asking for what did not fit in memory](the-page-asked-again-for-what-did-not-fit.md) | Fixed |
 | [The page timed a whole call, so on a slow line it never showed the jobs](the-page-timed-a-whole-call.md) | Fixed |
 | [The upgrade took a disk's last inodes, and no job could then be forgotten](the-upgrade-took-the-last-inodes.md) | Fixed |
 | [A peer panicked when its machine had no thread to give, and exited with the code for a wrong setting](thread-shortage-kills-a-leaf.md) | Fixed |
@@ -573,30 +650,38 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
+| [A later quarter moves a built customer to another exchange, and says nothing](a-built-customer-changes-its-exchange-unsaid.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
+| [A cancel that was under way replaces a `time_limit` that was shown](a-late-cancel-replaces-a-time-limit.md) | Open |
 | [Beside another user's batch, a map gets only three quarters of its due of large machines](a-map-borrows-too-little-of-a-large-machine.md) | Open |
-| [A `restore` that is repeated before its first try is acknowledged makes a second job](a-repeated-restore-makes-a-second-job.md) | Open |
+| [A peer that restarts beside a long batch falls ever further behind](a-peer-that-restarts-beside-a-batch-falls-behind.md) | Open |
+| [A plan without its instance can start dearer, under a rule](a-plan-alone-starts-dearer-under-a-rule.md) | Open |
 | [On millions of edges `solve` can end more than a second after a signal](a-signal-ends-a-huge-run-late.md) | Cannot be fixed |
 | [A `Study` refuses a variant that outgrows the unit of its first plan](a-variant-cannot-outgrow-the-unit-of-its-study.md) | Open |
 | [While a new answer waits for its file's second copy, the last one is refused too](a-waiting-answer-hides-the-last.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
+| [A tree of the same cost replaces the start that a job has shown](an-equal-tree-replaces-a-start.md) | Open |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [With no times of birth and a dead machine, the upgrade from 0.4 waits for an operator](an-upgrade-without-births-passes-for-a-restore.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
 | [An expected failure's backtrace was counted as another test's memory](a-backtrace-counted-as-the-checkers-memory.md) | Fixed |
+| [A ban that breaks a ring is a proved saving](a-ban-that-breaks-a-ring-is-a-saving.md) | Fixed |
 | [One user's batch of maps takes the helpers that another user's map is due](a-batch-of-maps-takes-another-users-helpers.md) | Fixed |
+| [A batch slowed down for good](a-batch-slowed-down-for-good.md) | Fixed |
 | [A batch was half submitted](a-batch-was-half-submitted.md) | Fixed |
 | [On a slow line a batch's probes took the place of its files, and an upload that broke late was not sent again](a-batchs-probes-filled-its-line.md) | Fixed |
 | [After a blackout, a small peer refused for good a file that the fleet takes](a-blackout-made-a-file-too-large.md) | Fixed |
 | [A blank `location_id` was refused as a repeat](a-blank-address-id-was-a-repeat.md) | Fixed |
+| [A body that lacked the hash in its header became a job](a-body-with-the-wrong-hash-became-a-job.md) | Fixed |
 | [A budget of `60.250` was refused on a map that costs 200](a-budget-of-60-250-was-refused.md) | Fixed |
 | [A built drop lost its site](a-built-drop-lost-its-site.md) | Fixed |
 | [A busy fleet took twice as long as 0.4 to leave a blackout](a-busy-fleet-was-slow-to-leave-a-blackout.md) | Fixed |
 | [On a busy machine, a peer grew by more than its test allowed](a-busy-peer-grows-by-a-mebibyte.md) | Fixed |
 | [A busy planner lost its job to its deputy](a-busy-planner-lost-its-job-to-its-deputy.md) | Fixed |
 | [A certificate that can never come passed for an outage](a-certificate-that-cannot-come-passed-for-an-outage.md) | Fixed |
+| [A certificate's preamble took the room that answers need](a-certificates-preamble-filled-the-disk.md) | Fixed |
 | [Exports gained a field, and kept their format's number](a-changed-export-kept-its-number.md) | Fixed |
 | [The simulator demanded that a job stay forgotten when no disk held its deletion](a-check-demanded-a-deletion-that-no-disk-held.md) | Fixed |
 | [The simulator lost sight of a copy that had outlived damage to its disk](a-check-lost-sight-of-a-copy.md) | Fixed |
@@ -608,6 +693,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The exports of a job and of its restored copy made two jobs](a-copys-export-makes-a-twin.md) | Fixed |
 | [A country had no tree at its time limit, and then took minutes to end](a-country-at-its-time-limit-had-no-tree.md) | Fixed |
 | [A crash took back a bound that `solve` had shown, and a draft that it had made](a-crash-takes-back-a-shown-bound.md) | Fixed |
+| [A curve failed where the capacities added up, but not all premises fitted](a-curve-failed-where-not-all-fitted.md) | Fixed |
 | [A curve misread its flags](a-curve-misread-its-flags.md) | Fixed |
 | [A curve outran its time limit](a-curve-outran-its-time-limit.md) | Fixed |
 | [A cut left the job of a proof's gaps in the fleet](a-cut-left-the-job-of-a-proofs-gaps.md) | Fixed |
@@ -621,6 +707,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A forgotten job's file stayed on a disk that had failed for a moment](a-failed-deletion-was-not-repeated.md) | Fixed |
 | [A file that packs to over 1 GiB was never stored](a-file-over-a-gibibyte-was-never-stored.md) | Fixed |
 | [A file picker closed the form for a new job](a-file-picker-closed-the-form.md) | Fixed |
+| [A file that had lent a damaged piece still counted as sound](a-file-that-lent-a-damaged-piece-counted-as-sound.md) | Fixed |
 | [A filtered plan in two layers was refused](a-filtered-plan-in-two-layers-was-refused.md) | Fixed |
 | [A forgotten job passed for an outage](a-forgotten-job-passed-for-an-outage.md) | Fixed |
 | [A fleet that is founded while peers stall has too few keepers at first](a-founding-leaves-out-stalled-peers.md) | Fixed |
@@ -648,6 +735,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A layer in UTF-16 was said to have no sites](a-layer-in-utf-16-had-no-sites.md) | Fixed |
 | [A planner that was a leaf found helpers in one site only](a-leaf-found-helpers-in-one-site.md) | Fixed |
 | [A line was drawn on to its town without a word](a-line-was-drawn-on-unsaid.md) | Fixed |
+| [A job whose record was damaged on every disk could not be forgotten](a-lost-job-could-not-be-forgotten.md) | Fixed |
 | [A machine with a presolve on all its threads looked idle](a-machine-with-a-presolve-looked-idle.md) | Fixed |
 | [The simulator caught a missing checksum only by luck](a-missing-checksum-went-unnoticed.md) | Fixed |
 | [A dead machine left the list when a live one moved to its address](a-moved-machine-hid-a-dead-one.md) | Fixed |
@@ -670,30 +758,46 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A first phase that had served nobody was refused as cables alone](a-phase-that-served-nobody-was-refused.md) | Fixed |
 | [A plan as a Shapefile was taken for one from 0.3](a-plan-as-a-shapefile-was-taken-for-an-old-one.md) | Fixed |
 | [A plan had cables of no length](a-plan-had-cables-of-no-length.md) | Fixed |
+| [A plan between towns lacked its capacities](a-plan-of-towns-lacked-its-capacities.md) | Fixed |
 | [A presolve that was passed on did not know where its file was](a-presolve-that-was-passed-on-had-no-file.md) | Fixed |
 | [A peer that fetched a job's answer made the job unreadable](a-refill-made-a-job-unreadable.md) | Fixed |
+| [A refused import left a user's cells in the peer's log](a-refusal-left-cells-in-the-log.md) | Fixed |
 | [A refused cancellation cancelled](a-refused-cancel-cancelled.md) | Fixed |
+| [Under a `ulimit`, a solve by areas that ran short of memory ended as `failed`](a-refused-stack-fails-a-country.md) | Fixed |
 | [A thread that the machine refused was a panic](a-refused-thread-was-a-panic.md) | Fixed |
 | [A job's record gained a field, and kept the number of 0.4's format](a-released-format-changed-under-its-number.md) | Fixed |
 | [After a blackout, peers at new addresses did not call the one seed that was up](a-remembered-seed-is-not-dialled.md) | Fixed |
+| [A `restore` that is repeated before its first try is acknowledged makes a second job](a-repeated-restore-makes-a-second-job.md) | Fixed |
 | [After a restart of every peer, answers waited for files that one site held](a-restart-makes-answers-wait-for-files.md) | Fixed |
+| [A file in pieces under zstd was taken for a small job](a-restored-country-was-taken-for-a-small-job.md) | Fixed |
 | [After a stopped job was restored, `may-wipe` never said yes for a machine that was down](a-restored-job-barred-a-dead-machines-wipe.md) | Fixed |
 | [A restored job got a second successor](a-restored-job-got-a-second-successor.md) | Fixed |
 | [A resumed endgame sought the same cuts again](a-resumed-endgame-sought-the-same-cuts.md) | Fixed |
 | [A variant that is tried again on the page is two jobs](a-retried-variant-is-two-jobs.md) | Fixed |
+| [A retry with a ticket from before an upgrade was refused](a-retry-across-an-upgrade-was-refused.md) | Fixed |
 | [A submission that was retried across the upgrade made a second job, or was refused](a-retry-across-the-upgrade-makes-a-twin.md) | Fixed |
 | [A retry across an upgrade made a second job, if it had `round` and a huge prize](a-retry-with-a-huge-prize-makes-a-twin.md) | Fixed |
 | [A retry with prizes and `round` became a second job after the upgrade](a-retry-with-rounded-prizes-made-a-twin.md) | Fixed |
 | [While a large site returned, its relays were made keepers and then replaced again](a-returning-site-changed-its-keepers-twice.md) | Fixed |
+| [A ring ended in the middle of a cable](a-ring-ended-in-the-middle-of-a-cable.md) | Fixed |
 | [A ring of streets that a branch had cut off lowered a checked bound](a-ring-that-was-cut-off-lowered-a-bound.md) | Fixed |
+| [A long ring took seven times the stated memory](a-rings-cuts-take-the-square-of-it.md) | Fixed |
 | [A roll call took a live peer's new subtree for an orphan](a-roll-call-rescues-a-fresh-gift.md) | Fixed |
+| [Four valid files with an Exchanges section ended in an inner failure](a-rules-solver-and-checker-differ.md) | Fixed |
 | [Where memory was full, an easy job that had just made its plan could wait for minutes](a-search-that-is-sent-away-leaves-the-lines.md) | Fixed |
+| [A second short outage ended an upload](a-second-outage-ended-an-upload.md) | Fixed |
 | [Once all lists of machines agreed, a misspelt name got 503 for ever](a-settled-fleet-could-not-call-a-name-misspelt.md) | Fixed |
+| [A site had the name of a joint](a-site-had-a-joints-name.md) | Fixed |
+| [A site was labelled by a trench or a ring that was not its own](a-site-was-labelled-by-a-ring-it-did-not-have.md) | Fixed |
 | [A peer that was too small to read a job's file could not list its edges](a-small-peer-lists-no-edges.md) | Fixed |
 | [A small peer refused a job's variant or plan for good, though a larger one would serve it](a-small-peer-refused-a-variant-for-good.md) | Fixed |
 | [A small upload waited behind a batch](a-small-upload-waited-behind-a-batch.md) | Fixed |
 | [A star with prizes and no root took the square of its size](a-star-with-prizes-took-the-square.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
+| [A start that lacked its rings made a well fleet refuse for minutes](a-start-is-mended-at-every-reading.md) | Fixed |
+| [A loop in a start stayed in an optimal plan with rings](a-start-put-a-loop-into-a-ring.md) | Fixed |
+| [A start that was a plan of the file was matched by place, and began dearer](a-start-was-matched-by-place.md) | Fixed |
+| [A starved test of the areas met an early bookmark](a-starved-test-met-an-early-bookmark.md) | Fixed |
 | [A job that had stopped at its gap was shown with a tree far outside it](a-stop-outran-its-tree.md) | Fixed |
 | [A successor that was stopped at once showed `nodes: 0` for good](a-stopped-successor-showed-no-nodes.md) | Fixed |
 | [`plan` forgot that costs were rounded](a-stored-plan-lost-its-rounding.md) | Fixed |
@@ -710,19 +814,25 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`restore --trust` of a job that was restored already left two jobs of one name](a-trusted-copy-shares-its-name.md) | Fixed |
 | [A variant's rounding grows finer each time](a-variants-rounding-grows-finer.md) | Fixed |
 | [Votes and probes waited behind a large tree](a-vote-waited-behind-a-large-tree.md) | Fixed |
+| [A vouched job with a rule was called verified](a-vouched-job-with-a-rule-was-called-verified.md) | Fixed |
 | [A job that was being watched became unreadable when its file dropped to one site](a-watched-job-became-unreadable.md) | Fixed |
+| [A well fleet refused a batch, and blamed a link](a-well-fleet-refused-a-batch.md) | Fixed |
 | [A job with protected sites failed at a node that "has no choice left"](a-whole-lp-solution-was-no-plan.md) | Fixed |
 | [A wide reach was refused for repeated lines that were not there](a-wide-reach-was-blamed-on-lines.md) | Fixed |
 | [On slow disks, a wiped site refused for just over 15 s](a-wiped-site-on-slow-disks-is-late.md) | Fixed |
 | [A peer that woke from a pause brought a dead peer's claims back](a-woken-peer-revived-dead-claims.md) | Fixed |
 | [An apostrophe was taken for an unknown language](an-apostrophe-was-taken-for-a-language.md) | Fixed |
+| [An earlier plan's equipment stayed beside the new one](an-earlier-plans-equipment-stayed.md) | Fixed |
 | [An easy job that came just as memory ran short now and then took over 3 s](an-easy-job-meets-a-shortage.md) | Fixed |
 | [Behind a young batch, an easy job could wait two seconds, where one is promised](an-easy-job-waits-two-seconds.md) | Fixed |
 | [The bill of a target with no plan said that it was queued](an-empty-bill-said-queued.md) | Fixed |
 | [`estimate --seconds 1` had not ended after 250 s](an-estimate-never-ended.md) | Fixed |
 | [An exchange's built drop had a customer for its site](an-exchanges-drop-was-given-to-a-customer.md) | Fixed |
+| [An export that broke off began again](an-export-that-broke-off-began-again.md) | Fixed |
+| [One mount whose name was not UTF-8 hid the cgroup's limit](an-odd-mount-hid-the-cgroups-limit.md) | Fixed |
 | [A plan of 0.2 with no cable was refused](an-old-plan-with-no-cable-was-refused.md) | Fixed |
 | [An output ignored its extension](an-output-ignored-its-extension.md) | Fixed |
+| [An upload that began again had no patience left](an-upload-that-began-again-had-no-patience.md) | Fixed |
 | [An urgent job waited for memory half as long as the light ones had run](an-urgent-job-waited-out-grown-turns.md) | Fixed |
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [Answers waited for a refill, and an acknowledged job was denied](answers-waited-for-a-refill.md) | Fixed |
@@ -735,16 +845,19 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that was behind cancelled a job that had ended, refused to forget one, or imposed a second limit on a resumed one](cancel-rewrites-an-ended-job.md) | Fixed |
 | [A fleet served a certificate that `check` rejects](certificate-holds-a-replaced-plan.md) | Fixed |
 | [A peer whose audit log was full went on making changes](change-goes-on-without-its-audit-line.md) | Fixed |
+| [`check` refused a rounded answer with parallel edges](check-refused-a-rounded-tree-with-parallel-edges.md) | Fixed |
 | [On a slow disk, checkpoints keep the rest of a batch from being stored](checkpoints-starve-a-batch-on-a-slow-disk.md) | Fixed |
 | [`compare` matched sites by the numbers of their rows](compare-matches-sites-by-row.md) | Fixed |
 | [`compare` counted a whole straight cable as new if one end had moved by 3.3 m](compare-misses-cables-within-3-m.md) | Fixed |
 | [Routes with computed costs were refused](computed-costs-of-routes-were-refused.md) | Fixed |
 | [`certify` or `certificate` in a config beat `--no-verify`](config-certifies-against-no-verify.md) | Fixed |
 | [A key at the top of a config beat the command's own table, or stopped the command](config-table-loses-to-the-top.md) | Fixed |
+| [Ctrl-C during Python's submission left the job running](ctrl-c-during-a-python-submission-left-the-job.md) | Fixed |
 | [Behind one address, Ctrl-C in Python may leave the job running](ctrl-c-leaves-a-job-behind-one-address.md) | Fixed |
 | [After a very dear start, every command on the job failed](dear-start-locks-the-client-out.md) | Fixed |
 | [A dense LP went on for many iterations after a stop](dense-lp-delays-the-stop.md) | Fixed |
 | [A site got no drop to its second nearest road](drop-to-a-second-road-left-out.md) | Fixed |
+| [Each read of a large job with rounded costs parsed its file](each-read-of-a-rounded-large-job-parsed-it.md) | Fixed |
 | [After two deaths each rescuer in turn dropped the subtree](each-rescuer-dropped-the-subtree.md) | Fixed |
 | [Each watcher of the page made its peer probe the keepers](each-watcher-probed-the-keepers.md) | Fixed |
 | [After a shortage of memory, an easy job waited for a whole presolve](easy-job-waits-after-a-shortage.md) | Fixed |
@@ -786,15 +899,18 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`--rekey` with no `authority.toml` dropped the `--names`](new-keys-for-a-lost-authority-lost-the-names.md) | Fixed |
 | [Nine scenarios at once starved on two cores](nine-scenarios-starved-on-two-cores.md) | Fixed |
 | [No alert fired while an old machine's return stopped every list](no-alert-while-a-rival-stopped-every-list.md) | Fixed |
+| [To have no plan within the capacities passed for a machine's failure](no-plan-passes-for-a-failure.md) | Fixed |
 | [A job that fitted no peer waited for as long as any peer spoke the previous protocol](nothing-is-set-aside-during-an-upgrade.md) | Fixed |
 | [Inventories that were over shut out new ones](old-inventories-shut-out-new-ones.md) | Fixed |
 | [A link that failed as the fleet was founded left one site refusing](one-broken-link-silenced-a-site.md) | Fixed |
 | [On a remote grid whose costs span many octaves, a worker took seconds to stop](one-bucket-delays-the-stop.md) | Fixed |
 | [One large rounded job broke the page for every job](one-large-rounded-job-breaks-the-page.md) | Fixed |
 | [`bench --together` called a whole batch unproved if one job was](one-late-job-unproved-its-whole-batch.md) | Fixed |
+| [One reader's maps held up another's](one-readers-maps-held-up-anothers.md) | Fixed |
 | [On a cover of 50,000 terminals one round of the cut LP kept all other methods waiting](one-round-of-the-lp-takes-a-minute.md) | Fixed |
 | [One submission that reached two peers at once was searched twice](one-ticket-two-roots.md) | Fixed |
 | [Ordinary exports were refused](ordinary-exports-were-refused.md) | Fixed |
+| [Some outputs were refused only after the solve](outputs-were-refused-after-the-solve.md) | Fixed |
 | [A packed file was refused for a fault that it did not have](packed-files-were-blamed-for-their-cells.md) | Fixed |
 | [The page dropped a job's rounding, and a price of 0, and failed on an odd name](page-drops-what-was-given.md) | Fixed |
 | [The page's form went on after Close, and did not say which files became jobs](page-form-outlives-its-dialog.md) | Fixed |
@@ -805,6 +921,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A site that lacked twenty jobs compared each of them eight times](passes-repeat-each-other.md) | Fixed |
 | [Placing a presolve counted below zero](placing-a-presolve-counted-below-zero.md) | Fixed |
 | [Input with only one reading was refused](plain-input-was-refused.md) | Fixed |
+| [`plan` drew an answer that broke its file's rule](plan-drew-an-answer-that-broke-a-rule.md) | Fixed |
 | [`plan` refused every answer and plan of 0.2](plan-refused-the-answers-of-0-2.md) | Fixed |
 | [The check of probing took the square of the sites that share two places](probing-searched-a-masts-clauses.md) | Fixed |
 | [Python kept step with a balancer](python-kept-step-with-a-balancer.md) | Fixed |
@@ -833,6 +950,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [With prizes, rounded bounds were much further apart than promised](rounded-prizes-exceed-the-stated-gap.md) | Fixed |
 | [A rounded answer cost more than its start](rounding-worsens-the-start.md) | Fixed |
 | [The only partitions of real peers passed without being played](scenarios-pass-unplayed.md) | Fixed |
+| [A plan's Shapefiles lost their headings](shapefiles-lost-their-headings.md) | Fixed |
 | [On machines of unequal size a user got a third of her due, or half as much again](shares-counted-machines-and-not-threads.md) | Fixed |
 | [A user who was due half of the fleet got 7%](shares-were-fair-only-at-one-peer.md) | Fixed |
 | [Most signs of currencies, and a plan's own defused ids, were refused](signs-and-defused-ids-were-refused.md) | Fixed |
@@ -840,8 +958,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that was told to stop before it served died of the signal](sigterm-kills-a-starting-peer.md) | Fixed |
 | [A small job waited for three presolves that were slow to yield](small-jobs-waited-for-lingering-workers.md) | Fixed |
 | [Small peers with a large batch start their presolves again and again](small-peers-restart-their-presolves.md) | Fixed |
+| [Ordinary files were refused, or got advice that could not be followed](small-refusals-of-ordinary-files.md) | Fixed |
+| [Small screens cut off a card and squeezed a column](small-screens-cut-the-page.md) | Fixed |
 | [The checker rejected a sound dual ascent, and nobody knew why](sound-ascent-was-rejected.md) | Fixed |
 | [A solve that started from its own plan ended worse than that plan](start-from-a-plan-ends-worse.md) | Fixed |
+| [Submissions of one file ended each other's uploads](submissions-of-one-file-ended-each-other.md) | Fixed |
+| [`submit` replaced a start that named its layer](submit-replaced-a-start-that-named-its-layer.md) | Fixed |
 | [`submit` waited for a machine that had lost power and come back](submit-waited-for-a-machine-that-had-rebooted.md) | Fixed |
 | [Tasks crowded a country's file off the slow links](tasks-crowded-a-file-off-its-links.md) | Fixed |
 | [Simulator tests passed only on their own random draws](tests-rest-on-their-own-draws.md) | Fixed |
@@ -853,6 +975,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The page offered a banned cable, and named false causes](the-page-named-false-causes.md) | Fixed |
 | [The page needed a newer browser for maps and files](the-page-needed-a-newer-browser.md) | Fixed |
 | [The page parsed every rounded job again](the-page-parsed-every-rounded-job-again.md) | Fixed |
+| [The page said nothing, or the wrong thing, in ten small places](the-page-said-nothing-or-the-wrong-thing.md) | Fixed |
+| [The page showed an ended job as running for a minute](the-page-showed-an-ended-job-as-running.md) | Fixed |
 | [Behind one address, the page stayed with a peer that was cut off](the-page-stayed-with-a-cut-off-peer.md) | Fixed |
 | [The page waited up to an hour for a frozen peer](the-page-waited-for-a-frozen-peer.md) | Fixed |
 | [The page's short requests waited two minutes on a frozen peer](the-page-waited-two-minutes-on-a-frozen-peer.md) | Fixed |

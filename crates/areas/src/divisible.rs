@@ -5,7 +5,8 @@ use crate::plan::{Plan, Proved};
 use crate::planner::{Limits, Planner};
 use crate::task::run_task;
 use crate::tuning::{
-    LEAST_SITES, LEAST_SITES_TO_CLUSTER, MANY_EDGES, MARK_EVERY, MOST_SHARE_OF_ONE_AREA, MOST_TOTAL_COST,
+    FIRST_MARK, LEAST_SITES, LEAST_SITES_TO_CLUSTER, MANY_EDGES, MARK_EVERY, MOST_SHARE_OF_ONE_AREA,
+    MOST_TOTAL_COST,
 };
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use search::tasks::Runner;
@@ -14,8 +15,13 @@ use std::sync::Arc;
 use std::time::Duration;
 use steiner::Technique;
 
-const LIMITS: Limits =
-    Limits { most_share: MOST_SHARE_OF_ONE_AREA, mark_every: MARK_EVERY, most_sites: None, haste: 1 };
+const LIMITS: Limits = Limits {
+    most_share: MOST_SHARE_OF_ONE_AREA,
+    first_mark: FIRST_MARK,
+    mark_every: MARK_EVERY,
+    most_sites: None,
+    haste: 1,
+};
 
 #[derive(Clone)]
 pub struct Divisible {
@@ -49,6 +55,8 @@ impl Divisible {
                 most_share: 1.0,
                 most_sites: Some(most_sites),
                 haste: 100,
+                // What the first bookmark holds must not depend on how busy the machine is.
+                first_mark: Duration::MAX,
                 mark_every: Duration::ZERO,
             },
         }

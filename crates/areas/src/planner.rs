@@ -14,9 +14,9 @@ use crate::rehearsal::{self, Rehearsal};
 use crate::round::Round;
 use crate::showing::{Chore, Showing};
 use crate::tuning::{
-    ADOPTED_VERTICES, AREAS_PER_STRAGGLER, COST_PER_FIRST_TEMPTATION, COST_PER_LOSS, FIRST_MARK,
-    JOINT_REHEARSALS, LEAST_SAVED_AGE, LOSS_PER_OWN_GAP, LOSS_PER_TEMPTATION, MOST_WINDOW_THREADS, NAP,
-    OWN_GAPS_PER_LOSS, REHEARSALS_BEFORE_MERGES,
+    ADOPTED_VERTICES, AREAS_PER_STRAGGLER, COST_PER_FIRST_TEMPTATION, COST_PER_LOSS, JOINT_REHEARSALS,
+    LEAST_SAVED_AGE, LOSS_PER_OWN_GAP, LOSS_PER_TEMPTATION, MOST_WINDOW_THREADS, NAP, OWN_GAPS_PER_LOSS,
+    REHEARSALS_BEFORE_MERGES,
 };
 use crate::{opening, regret};
 use rayon::ThreadPool;
@@ -51,6 +51,7 @@ pub struct Planner {
 pub struct Limits {
     /// The share of the sites above which one area makes dividing useless.
     pub most_share: f64,
+    pub first_mark: Duration,
     pub mark_every: Duration,
     /// For tests: the sites of an area with several exchanges, and by how much the areas' time is divided.
     pub most_sites: Option<usize>,
@@ -320,7 +321,8 @@ impl Planner {
     fn is_mark_due(&self, context: &dyn Context) -> bool {
         let has_news = self.rehearsal.is_none() && self.bounding.as_ref().is_some_and(|it| it.has_news);
         // A successor would skip the rest of the first rehearsal, which is still better than to begin again for ever.
-        let has_begun = self.bounding.is_some() || context.wants_pause() || self.born.elapsed() > FIRST_MARK;
+        let has_begun =
+            self.bounding.is_some() || context.wants_pause() || self.born.elapsed() > self.limits.first_mark;
         has_begun && self.marking.is_due(has_news && self.unadopted.is_empty(), context)
     }
 
