@@ -269,6 +269,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The page set a variant beside the newest job of its original's name](page-compares-with-the-wrong-job.md) | Fixed |
 | [Parquet's logical types were not read](parquets-logical-types-were-not-read.md) | Fixed |
 | [A PBF with locations on its ways lost nearly all its roads](pbf-with-locations-on-ways.md) | Fixed |
+| [The check of a file in pieces let any tree enter a yard](pieces-let-any-tree-enter-a-yard.md) | Fixed |
 | [At a small price, proposed routes cost nothing](proposed-routes-round-to-nothing.md) | Fixed |
 | [Published schemas were misread, with no finding](published-schemas-were-misread.md) | Fixed |
 | [On an undirected view of streets, Python called the dearer direction optimal](python-called-a-dear-edge-of-a-view-optimal.md) | Fixed |
@@ -344,6 +345,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A proved job left the list when its record was deleted](a-deleted-record-took-a-proved-job-off-the-list.md) | Fixed |
 | [A disk that was rolled back under its running peer was believed alone](a-disk-rolled-back-under-its-peer-had-an-heir.md) | Fixed |
 | [With a longest route and a few large exchanges, runs of 40 s added nothing](a-district-is-one-long-step.md) | Fixed |
+| [A download could end just as another reply began again](a-download-could-end-as-another-began.md) | Fixed |
 | [A `solve` that failed showed a tree that it had not saved](a-failed-solve-showed-a-tree-that-it-had-not-saved.md) | Fixed |
 | [Exact work that reached a successor with a gap late stayed on one disk](a-gap-kept-exact-work-on-one-disk.md) | Fixed |
 | [A job whose every record was torn dropped out of the list of lost jobs](a-job-with-no-record-left-is-not-listed.md) | Fixed |
@@ -543,6 +545,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A job that most disks had lost stayed refused after it was proved](a-proof-did-not-reach-a-lost-jobs-floor.md) | Fixed |
 | [Recovered peers were never ready, and could not retire the site that was lost](a-recovered-fleet-was-never-ready.md) | Fixed |
 | [A region's curve ended long after its time limit](a-regions-curve-ended-long-after-its-limit.md) | Fixed |
+| [A file that could not cross kept `submit` waiting](a-repeated-submission-queued-afresh.md) | Fixed |
 | [A bare majority waited for an operator if one of its peers had just been restarted](a-restarted-keeper-made-no-bare-majority.md) | Fixed |
 | [A rounded file took up to twice the memory that was predicted for it](a-rounded-file-outgrew-its-room.md) | Fixed |
 | [A row of large stars stood still](a-row-of-stars-stood-still.md) | Fixed |

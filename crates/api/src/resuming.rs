@@ -101,6 +101,7 @@ struct Part {
     tag: Option<String>,
     /// The most that there has been, under any tag.
     most: usize,
+    is_whole: bool,
 }
 
 impl Gathered {
@@ -127,7 +128,7 @@ impl Gathered {
             }
             place += piece.len();
         }
-        Ok(())
+        lock(&self.0).finish(&reply.tag, place)
     }
 
     pub fn into_bytes(self) -> Bytes {
@@ -138,17 +139,27 @@ impl Gathered {
 impl Part {
     /// Returns whether there is more than ever.
     fn add(&mut self, tag: &Option<String>, place: usize, piece: &[u8]) -> Result<bool, Error> {
-        if self.tag != *tag && place == 0 {
+        if self.tag != *tag && place == 0 && !self.is_whole {
             (self.bytes, self.tag) = (Vec::new(), tag.clone());
         }
         let known = self.bytes.len().checked_sub(place).filter(|_| self.tag == *tag);
-        let known =
-            known.ok_or_else(|| ErrorKind::Unavailable.because("another peer's reply has taken over"))?;
+        let known = known.ok_or_else(taken_over)?;
         self.bytes.extend_from_slice(piece.get(known..).unwrap_or_default());
         let is_more = self.bytes.len() > self.most;
         self.most = self.most.max(self.bytes.len());
         Ok(is_more)
     }
+
+    /// A reply has ended at this place. Another may have begun again since its last piece.
+    fn finish(&mut self, tag: &Option<String>, place: usize) -> Result<(), Error> {
+        let is_own = self.bytes.len() == place && (self.tag == *tag || place == 0);
+        self.is_whole |= is_own;
+        is_own.then_some(()).ok_or_else(taken_over)
+    }
+}
+
+fn taken_over() -> Error {
+    ErrorKind::Unavailable.because("another peer's reply has taken over")
 }
 
 #[test]
@@ -156,6 +167,9 @@ fn replies_that_differ_are_never_spliced() {
     let (mut part, [old, new]) = (Part::default(), ["old", "new"].map(|tag| Some(tag.to_owned())));
     assert!(part.add(&old, 0, b"abc").unwrap() && !part.add(&new, 0, b"AB").unwrap());
     assert!(part.add(&old, 2, b"cd").is_err() && part.add(&new, 1, b"BCD").unwrap());
+    assert!(
+        part.finish(&old, 3).is_err() && part.finish(&new, 4).is_ok() && part.add(&old, 0, b"a").is_err()
+    );
     assert_eq!(part.bytes, b"ABCD");
 }
 

@@ -60,11 +60,16 @@ struct Sites {
     grounds: Vec<[Vertex; 2]>,
 }
 
-/// `None` where only the whole file can tell: it is a text, has no root or has protected sites, or the edges close a cycle.
+/// `None` where only the whole file can tell: it is a text, has no root, has protected sites or both yards and a
+/// longest route, or the edges close a cycle.
 pub fn check_piecewise(file: &[u8], plan: &impl Edges) -> Checked<Option<Laying>> {
     let is_dense = |file: &Opened| file.vertex_count <= 2 * file.edge_count + SPARE_VERTICES;
     let Some(file) = pieces::open(file)?.filter(is_dense) else { return Ok(None) };
     let Some(mut sites) = Sites::of(&file).map_err(|why| why.at("the file"))? else { return Ok(None) };
+    // Under a limit a yard is entered only by way of its gate, which takes the plots to tell.
+    if file.limit.is_some() && sites.grounds.iter().any(|[vertex, gate]| vertex != gate) {
+        return Ok(None);
+    }
     let is_vertex = |end: u32| (1..=file.vertex_count).contains(&(end as usize));
     let is_foreign = |&edge: &usize| !plan.ends(edge).into_iter().all(is_vertex);
     if let Some(edge) = (0..plan.count()).into_par_iter().find_first(is_foreign) {

@@ -171,6 +171,21 @@ fn the_checker_keeps_cable_off_a_closed_candidate_piece_by_piece() {
 }
 
 #[test]
+fn yards_under_a_limit_are_left_to_the_whole_check() {
+    let candidates = [0.0, 500.0].map(|at| point([at, 20.0], json!({"source": 1, "opening_cost": 70})));
+    let sites = layer(candidates.into_iter().chain([30.0, 530.0].map(|at| point([at, 30.0], json!({})))));
+    let rules = Rules { reach: Some(35.0), ..Rules::default() };
+    let town = Town { sites, rules, max_route: Some(5e3), ..street([]) };
+    let (pieces, plan) = (crate::pieces::written(&town.request(), Form::Pieces), town.plan());
+    assert!(plan.file.contains("\nY "), "it has yards");
+    let edges =
+        Vec::from_iter(plan.answer.edges.iter().flatten().map(|own| ([own.0, own.1], own.2.as_str())));
+    let cost = plan.answer.cost.as_ref().unwrap().as_str();
+    let answer = proof::Answer { edges, cost, lower_bound: None, says_optimal: false, rounded: None };
+    assert!(answer.check(&pieces).is_ok() && proof::check_piecewise(&pieces, &answer).unwrap().is_none());
+}
+
+#[test]
 fn a_discount_does_not_move_the_payback() {
     let town = street([(0.0, json!({"source": 1})), (500.0, json!({"revenue": 1000})), (600.0, json!({}))]);
     for discount in [None, Some("8%"), Some("20%")] {

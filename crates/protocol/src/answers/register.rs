@@ -69,6 +69,8 @@ pub struct Register {
     /// A poll has shown that there is a cheaper tree, and when this peer may next ask its parent for one.
     lacks_tree: Option<Mark>,
     next_ask: Time,
+    /// When the first submission would give up. One that is repeated waits behind other files no longer.
+    queued_until: Option<Time>,
 }
 
 impl Register {
@@ -81,6 +83,7 @@ impl Register {
     pub fn wait_behind(&mut self, crossed: Time) {
         for waiter in &mut self.waiters {
             if let Some((patience, latest)) = waiter.queueing {
+                let latest = *self.queued_until.get_or_insert(latest);
                 waiter.deadline = waiter.deadline.max(latest.min(crossed + patience));
             }
         }
@@ -332,4 +335,16 @@ impl Register {
             out.emit(Effect::Reply(request, reply));
         }
     }
+}
+
+#[test]
+fn a_repeated_submission_does_not_queue_afresh() {
+    let (mut register, seconds) = (Register::default(), Duration::from_secs);
+    for now in [0, 290] {
+        let queueing = Some((seconds(5), seconds(now + 305)));
+        register.waiters.push(Waiter { queueing, ..Waiter::new(now, None, seconds(now + 5)) });
+        register.wait_behind(seconds(now));
+    }
+    register.wait_behind(seconds(400));
+    assert!(register.waiters.iter().all(|waiter| waiter.deadline == seconds(305)));
 }
