@@ -512,6 +512,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A forged certificate can make the checker copy a wide clause at each edit](folds-copy-a-wide-clause.md) | Open |
 | [Each forgotten job keeps a small file, and up to 0.7 KB of every peer's memory](forgotten-jobs-leave-their-records.md) | Open |
 | [In sites of 3, 3 and 1, four machines of seven may be no quorum](uneven-sites-outweigh-a-majority.md) | Cannot be fixed |
+| [A ballot outlasted a read on slow disks](a-ballot-outlasted-a-read-on-slow-disks.md) | Fixed |
 | [An upload that broke off kept its memory, and its user's share](a-broken-upload-kept-memory-and-share.md) | Fixed |
 | [The record of an upload that broke off stayed for good](a-broken-uploads-record-stays.md) | Fixed |
 | [Asking for one job's certificate set another job aside](a-certificate-set-another-job-aside.md) | Fixed |
@@ -655,6 +656,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
 | [A later quarter moves a built customer to another exchange, and says nothing](a-built-customer-changes-its-exchange-unsaid.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
+| [A prize just under the limit fails a job with capacities](a-dear-prize-fails-a-job-with-capacities.md) | Open |
 | [A cancel that was under way replaces a `time_limit` that was shown](a-late-cancel-replaces-a-time-limit.md) | Open |
 | [Beside another user's batch, a map gets only three quarters of its due of large machines](a-map-borrows-too-little-of-a-large-machine.md) | Open |
 | [A peer that restarts beside a long batch falls ever further behind](a-peer-that-restarts-beside-a-batch-falls-behind.md) | Open |
@@ -795,6 +797,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A peer that was too small to read a job's file could not list its edges](a-small-peer-lists-no-edges.md) | Fixed |
 | [A small peer refused a job's variant or plan for good, though a larger one would serve it](a-small-peer-refused-a-variant-for-good.md) | Fixed |
 | [A small upload waited behind a batch](a-small-upload-waited-behind-a-batch.md) | Fixed |
+| [A sound certificate of 0.6 had too many layers](a-sound-certificate-had-too-many-layers.md) | Fixed |
 | [A star with prizes and no root took the square of its size](a-star-with-prizes-took-the-square.md) | Fixed |
 | [A plan that came through a pipe could no longer be a start](a-start-from-a-pipe-was-read-twice.md) | Fixed |
 | [A start that lacked its rings made a well fleet refuse for minutes](a-start-is-mended-at-every-reading.md) | Fixed |

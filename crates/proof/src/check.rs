@@ -225,10 +225,10 @@ fn refute_all(
 ) -> Checked<Cost> {
     let refuted = Arc::new(Mutex::new(Coverage::default()));
     let shared = refuted.clone();
-    let check = Arc::new(move |packed: Vec<u8>| {
+    let check = Arc::new(move |packed: Vec<u8>, so_far: u64| {
         let record = frame::decode(&packed)?;
         allowance::spend(packed.len() as u64, &record)?;
-        for (code, bound) in bounds(record, packed.len() as u64)? {
+        for (code, bound) in bounds(record, so_far)? {
             let code = Vec::from_iter(code.into_iter().map(|(vertex, inside)| Literal { vertex, inside }));
             ensure!(bound >= target, "node [{}]: its prices show only {bound}", describe(&code));
             shared.lock().unwrap_or_else(PoisonError::into_inner).insert(code);
@@ -236,9 +236,12 @@ fn refute_all(
         Ok(())
     });
     with_workers(threads, |submit| {
+        // Memory is given back after each node, so the bytes of those before it pay for it too.
+        let mut so_far = 0;
         while let Some(packed) = records.next_packed()? {
+            so_far += packed.len() as u64;
             let (check, place) = (check.clone(), records.place());
-            submit(Box::new(move || check(packed).map_err(|why: Rejection| why.at(place))))?;
+            submit(Box::new(move || check(packed, so_far).map_err(|why: Rejection| why.at(place))))?;
         }
         Ok(())
     })?;

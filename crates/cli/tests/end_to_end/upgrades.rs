@@ -232,8 +232,9 @@ fn a_peer_that_is_upgraded_first_tells_clients_what_it_waits_for() {
 
 #[test]
 fn the_program_has_the_changelogs_latest_version() {
-    let latest =
-        include_str!("../../../../CHANGELOG.md").lines().find_map(|line| line.strip_prefix("## ")).unwrap();
+    let mut headings =
+        include_str!("../../../../CHANGELOG.md").lines().filter_map(|line| line.strip_prefix("## "));
+    let latest = headings.find(|&own| own != "Unreleased").unwrap();
     assert!(crate::harness::Desk::new().run("--version").stdout.starts_with(&format!("gridwise {latest} ")));
 }
 

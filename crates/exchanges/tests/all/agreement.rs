@@ -99,7 +99,8 @@ fn the_checker_refuses_a_plain_optimum_that_breaks_a_term() {
 /// Of the two sides of any splits, at any prices, one holds the optimum.
 #[test]
 fn no_prices_and_no_choices_lift_the_bound_past_the_optimum() {
-    for seed in seeds(0..150) {
+    // A low cap alone keeps a bound down, so each seed is also tried with none.
+    for (seed, may_cap) in seeds(0..150).flat_map(|seed| [(seed, false), (seed, true)]) {
         let (map, dice) = (Map::random(seed, 6, 4), &mut rand_pcg::Pcg64Mcg::seed_from_u64(seed));
         let (Some(optimum), checker) =
             (map.optimum(), proof::Instance::parse(map.text().as_bytes()).unwrap())
@@ -119,7 +120,7 @@ fn no_prices_and_no_choices_lift_the_bound_past_the_optimum() {
             };
             let ends = map.edges.iter().map(|&([a, b], _)| [a.min(b) as u32, a.max(b) as u32]);
             let surcharges = ends.map(|ends| (ends, [0, 0, 5, 40][dice.random_range(0..4)])).collect();
-            let cap = dice.random_bool(0.3).then(|| dice.random_range(0..200));
+            let cap = (may_cap && dice.random_bool(0.3)).then(|| dice.random_range(0..200));
             let relaxation =
                 Relaxation::new(&checker, &ExchangeNode { code, surcharges, covers: vec![cover] }, cap)
                     .ok()?;

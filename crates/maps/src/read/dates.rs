@@ -154,7 +154,7 @@ fn readings(text: &str) -> Option<Vec<Reading>> {
     };
     // A period or a list goes on, perhaps into another year. One number of two digits is a time's zone.
     let later = rest.iter().enumerate().filter_map(|(place, own)| match own.len() {
-        4 | 8 => year(&own[..4]),
+        4 | 8 | 14 => year(&own[..4]),
         _ => year(own).filter(|_| (place > 0 || !text.contains(':')) && place + 1 == rest.len()),
     });
     let later = later.filter(|own| (1901..2100).contains(own));

@@ -222,3 +222,18 @@ fn a_large_map_whose_capacities_no_plan_keeps_is_infeasible() {
         assert!(crate::has_ended(&run), "it runs on")
     });
 }
+
+#[test]
+fn a_prize_just_under_the_limit_does_not_fail_a_job_with_capacities() {
+    let edges = "E 1 2 358619033261854;E 3 4 916194524533016;E 5 6 355376283232921;E 5 7 357282885565298;E 7 8 2398938194014;\
+                 E 9 10 360678191723226;E 6 11 2980831223;E 1 10 358518516822801;E 2 7 367832287449088;\
+                 E 10 5 372050723077493;E 10 6 373980818722008;E 5 3 379028617771905;";
+    let sites = "RootP 8;RootP 11;RootP 4;TP 1 8893197250081742;TP 2 1138756246757471368;";
+    let text = file(11, edges, sites, "SECTION Exchanges;C 8 1;C 11 2;C 4 2;O 8;O 11;O 4;Y 10 4;END;");
+    let run = begin(Capacities, &text, Assurance::Verify, None);
+    crate::work(&run, Duration::from_secs(20));
+    assert!(crate::has_ended(&run));
+    known::fails("a-dear-prize-fails-a-job-with-capacities", "it failed", || {
+        assert!(run.view().status != protocol::Status::Failed, "it failed")
+    });
+}

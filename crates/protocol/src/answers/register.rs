@@ -25,6 +25,7 @@ pub struct Waiter {
     queueing: Option<(Duration, Time)>,
     /// Only a poll that began after the request can answer it.
     in_poll: bool,
+    has_seen_a_round: bool,
     accepts_two_sites: bool,
     needs_copies: bool,
 }
@@ -37,6 +38,7 @@ impl Waiter {
             deadline,
             queueing: None,
             in_poll: false,
+            has_seen_a_round: false,
             accepts_two_sites: false,
             needs_copies: false,
         }
@@ -214,9 +216,17 @@ impl Register {
         polling.poll.awaited().for_each(|(_, mark)| job.assemble_if_short_of(mark, out));
         polling.poll.catch_up(job.verdict());
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
+        let (ballot, was_writing) = (polling.poll.value().ballot, !polling.poll.is_reading());
         polling.is_stored = polling.poll.advance(&chain)
             && !is_behind
             && chain.iter().any(|epoch| epoch.spans_enough_sites(out.config()));
+        // A quorum has stored one round of a ballot. Slow disks take as long again for the next.
+        if was_writing && !polling.poll.is_reading() && polling.poll.value().ballot != ballot {
+            for waiter in self.waiters.iter_mut().filter(|waiter| !waiter.has_seen_a_round) {
+                waiter.deadline = waiter.deadline.max(out.now() + out.timing.request);
+                waiter.has_seen_a_round = true;
+            }
+        }
         job.keep_up_with(polling.poll.value(), out);
         polling.doubt_old_copies(out);
         let (mark, has_copies) = (polling.poll.value().mark(), polling.poll.has_copies());

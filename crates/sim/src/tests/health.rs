@@ -94,6 +94,16 @@ fn slow_disks_delay_a_submission_and_do_not_refuse_it() {
 }
 
 #[test]
+fn a_read_outlasts_both_rounds_of_a_ballot_on_slow_disks() {
+    let mut fleet = Stage::new(3, 1, Duration::from_millis(200), vec![job(100_001, 0)]);
+    let job = fleet.submit(0, 0..1)[0];
+    fleet.wait(20.0);
+    fleet.world.physics.disk_time = Duration::from_millis(3400);
+    let reply = fleet.ask(1, Request::Status { job, seen: None });
+    assert!(matches!(reply, Reply::Job(_)), "{reply:?}");
+}
+
+#[test]
 fn an_idle_peer_finds_that_its_disk_hangs_and_that_it_is_mended() {
     let mut fleet = Stage::new(1, 8, Duration::from_millis(200), Vec::new());
     let victim = fleet.ranked[7];
