@@ -231,9 +231,8 @@ fn a_prize_just_under_the_limit_does_not_fail_a_job_with_capacities() {
     let sites = "RootP 8;RootP 11;RootP 4;TP 1 8893197250081742;TP 2 1138756246757471368;";
     let text = file(11, edges, sites, "SECTION Exchanges;C 8 1;C 11 2;C 4 2;O 8;O 11;O 4;Y 10 4;END;");
     let run = begin(Capacities, &text, Assurance::Verify, None);
-    crate::work(&run, Duration::from_secs(20));
-    assert!(crate::has_ended(&run));
-    known::fails("a-dear-prize-fails-a-job-with-capacities", "it failed", || {
-        assert!(run.view().status != protocol::Status::Failed, "it failed")
+    known::fails("a-dear-prize-fails-a-job-with-capacities", "cost overflow", || {
+        crate::work(&run, Duration::from_secs(20));
+        assert_eq!(run.view().status, protocol::Status::Optimal);
     });
 }
