@@ -98,7 +98,7 @@ fn a_read_outlasts_both_rounds_of_a_ballot_on_slow_disks() {
     let mut fleet = Stage::new(3, 1, Duration::from_millis(200), vec![job(100_001, 0)]);
     let job = fleet.submit(0, 0..1)[0];
     fleet.wait(20.0);
-    fleet.world.physics.disk_time = Duration::from_millis(3400);
+    fleet.world.physics.disk_time = Duration::from_millis(4600);
     let reply = fleet.ask(1, Request::Status { job, seen: None });
     assert!(matches!(reply, Reply::Job(_)), "{reply:?}");
 }
