@@ -97,7 +97,10 @@ def test_python_returns_to_its_first_peer(lab):
         eventually(is_back)
 
 
-def test_ctrl_c_before_the_reply_to_a_submission_cancels_its_job(lab):
+def test_ctrl_c_before_the_reply_to_a_submission_cancels_its_job(lab, request):
+    # A suite that a shell has put in the background starts with SIGINT ignored.
+    inherited = signal.signal(signal.SIGINT, signal.default_int_handler)
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, inherited))
     pressed = threading.Event()
 
     def press_once_the_file_is_sent():
