@@ -84,19 +84,20 @@ impl<'a> Columns<'a> {
 
     pub fn at_most(&mut self, count: usize) -> Result<Vec<u64>> {
         let firsts = self.stream(count)?;
-        let (mut seconds, mut others) =
-            (self.stream(firsts.len())?.into_iter(), self.stream(8 * firsts.len())?.into_iter());
-        let mut numbers = Vec::with_capacity(firsts.len());
-        for mut byte in firsts {
-            let (mut number, mut shift) = (u64::from(byte & !MORE), 7);
+        let (seconds, mut others) = (self.stream(firsts.len())?, self.stream(8 * firsts.len())?.into_iter());
+        // Whether a second byte follows is a toss-up, and so must not be a branch.
+        let (mut numbers, mut taken) = (vec![0; firsts.len()], 0);
+        for (number, first) in numbers.iter_mut().zip(firsts) {
+            let has_more = first >> 7;
+            let (mut byte, mut shift) = (seconds.get(taken).copied().unwrap_or(0) * has_more, 14);
+            taken += usize::from(has_more);
+            *number = u64::from(first & !MORE) | u64::from(byte & !MORE) << 7;
             while byte >= MORE {
-                let next = if shift == 7 { seconds.next() } else { others.next() };
-                byte = next.filter(|_| shift < u64::BITS).ok_or(Error::Damaged)?;
-                (number, shift) = (number | u64::from(byte & !MORE) << shift, shift + 7);
+                byte = others.next().filter(|_| shift < u64::BITS).ok_or(Error::Damaged)?;
+                (*number, shift) = (*number | u64::from(byte & !MORE) << shift, shift + 7);
             }
-            numbers.push(number);
         }
-        Ok(numbers)
+        ensure(taken <= seconds.len()).map(|()| numbers)
     }
 
     pub fn exactly(&mut self, count: usize) -> Result<Vec<u64>> {

@@ -1,6 +1,6 @@
 //! What a file lists, whatever its form. It refuses whatever might change the problem.
 
-use crate::network::{Edge, Limits, MANY_EDGES, Network};
+use crate::network::{Edge, Limits, MANY_EDGES, Network, both, each};
 use crate::rejection::ensure;
 use crate::sites::Sites;
 use crate::terms::{Listed, Terms};
@@ -34,7 +34,7 @@ impl Kept {
 }
 
 /// A cost or a prize.
-pub(crate) trait Number {
+pub(crate) trait Number: Send + Sync {
     /// How many decimal places it needs.
     fn places(&self) -> i64;
     /// Rounded down, and [`crate::MAX_COST`] at most.
@@ -96,37 +96,46 @@ impl<N: Number> Listing<N> {
         let listed = self.terms.take();
         let is_alone = |own: &Listed| protected.is_empty() && (routes.is_none() || own.capacities.is_empty());
         ensure!(listed.iter().all(is_alone), "its Exchanges section does not go with its other rule");
-        let sites = self.into_sites(vertex_count, shift)?;
+        let (is_large, (edges, limits)) = (self.edges.len() >= MANY_EDGES, routes.unzip());
+        let network = || edges.map(|edges| Network::of_edges(edges, vertex_count));
+        let (sites, network) = both(is_large, || self.into_sites(vertex_count, shift), network);
+        let sites = sites?;
         let terms = listed.map(|own| Terms::new(own, &sites)).transpose()?;
         let is_site = |site| sites.required.contains(site) || sites.prizes.contains_key(site);
         ensure!(protected.iter().all(is_site), "a protected vertex is no site");
         let rings =
             (!protected.is_empty()).then(|| Trenches::of_file(trenches, &sites, &protected)).transpose()?;
-        let routes =
-            routes.map(|(edges, limits)| Network::new(edges, &sites, &limits, terms.as_ref())).transpose()?;
+        let routes = network
+            .zip(limits)
+            .map(|(own, limits)| own.with_sites(&sites, &limits, terms.as_ref()))
+            .transpose()?;
         Ok(Counted { sites, routes, rings, terms, places, kept })
     }
 
     fn routes(&self, usual: u32, places: i64, kept: &Kept) -> Checked<(Vec<Edge>, Limits)> {
         ensure!(self.lengths.len() == self.edges.len(), "the count of lengths is wrong");
         let own = self.allowances.iter().filter_map(|(&site, &limit)| Some((kept.vertex(site + 1)?, limit)));
-        let edges = self.edges.iter().zip(&self.lengths);
-        let edges =
-            edges.map(|((ends, cost), &length)| Edge { ends: *ends, cost: cost.in_units(places), length });
-        Ok((edges.collect(), Limits { usual, own: own.collect() }))
+        let edges = each(self.edges.len() >= MANY_EDGES, self.edges.len(), |edge| {
+            let (ends, cost) = &self.edges[edge];
+            Edge { ends: *ends, cost: cost.in_units(places), length: self.lengths[edge] }
+        });
+        Ok((edges, Limits { usual, own: own.collect() }))
     }
 
     fn into_sites(self, vertex_count: usize, places: i64) -> Checked<Sites> {
-        let mut sites = Sites {
+        let is_large = self.edges.len() >= MANY_EDGES;
+        let edges =
+            || simplified(self.edges.into_iter().map(|(ends, cost)| (ends, cost.in_units(places))).collect());
+        let sites = || Sites {
             vertex_count,
-            edges: simplified(
-                self.edges.into_iter().map(|(ends, cost)| (ends, cost.in_units(places))).collect(),
-            ),
+            edges: Vec::new(),
             required: self.terminals.iter().chain(&self.roots).copied().collect(),
-            roots: self.roots.into_iter().collect(),
+            roots: self.roots.iter().copied().collect(),
             prizes: self.prizes.iter().map(|(site, prize)| (*site, prize.in_units(places))).collect(),
             groups: self.groups.into_iter().collect(),
         };
+        let (edges, sites) = both(is_large, edges, sites);
+        let mut sites = Sites { edges, ..sites };
         ensure!(sites.prizes.len() == self.prizes.len(), "a site has two prizes");
         ensure!(sites.roots.is_disjoint(&sites.groups), "a root is a group");
         let mut are_groups = vec![false; vertex_count];

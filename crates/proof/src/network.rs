@@ -9,19 +9,28 @@ use rayon::prelude::*;
 use receipt::{Place, hash};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 /// Beyond every route, and far from overflow.
 pub(crate) const FAR: u64 = 1 << 62;
 
+const NO_ARC: u32 = u32::MAX;
+
 /// Fewer are read on the caller's own thread.
 pub(crate) const MANY_EDGES: usize = 1 << 20;
 
-fn both<A: Send, B: Send>(
+pub(crate) fn both<A: Send, B: Send>(
     at_once: bool,
     a: impl FnOnce() -> A + Send,
     b: impl FnOnce() -> B + Send,
 ) -> (A, B) {
     if at_once { rayon::join(a, b) } else { (a(), b()) }
+}
+
+/// One item for each of `0..count`.
+pub(crate) fn each<T: Send>(at_once: bool, count: usize, item: impl Fn(usize) -> T + Send + Sync) -> Vec<T> {
+    if at_once { (0..count).into_par_iter().map(item).collect() } else { (0..count).map(item).collect() }
 }
 
 #[derive(Clone, Copy)]
@@ -62,12 +71,28 @@ pub struct Network {
 }
 
 impl Network {
-    pub(crate) fn new(
-        edges: Vec<Edge>,
-        sites: &Sites,
-        limits: &Limits,
-        terms: Option<&Terms>,
-    ) -> Checked<Self> {
+    /// It knows nothing of the sites yet. All ends must be in range.
+    pub(crate) fn of_edges(edges: Vec<Edge>, vertex_count: usize) -> Self {
+        let list = || {
+            let (mut first, mut arcs) = (vec![0; vertex_count + 1], vec![0; 2 * edges.len()]);
+            edges.iter().flat_map(|edge| edge.ends).for_each(|end| first[end as usize] += 1);
+            (1..first.len()).for_each(|vertex| first[vertex] += first[vertex - 1]);
+            for arc in (0..arcs.len()).rev() {
+                let begin = &mut first[edges[arc / 2].ends[1 - arc % 2] as usize];
+                *begin -= 1;
+                arcs[*begin as usize] = arc as u32;
+            }
+            (first, arcs)
+        };
+        let words = |&Edge { ends: [a, b], cost, length }: &Edge| {
+            [u64::from(a) << 32 | u64::from(b), cost, length.into()]
+        };
+        let digest = || edges.iter().flat_map(words).fold(edges.len() as u64, hash);
+        let ((first, arcs), fingerprint) = both(edges.len() >= MANY_EDGES, list, digest);
+        Self { edges, points: Vec::new(), first, arcs, is_choice: Vec::new(), fingerprint }
+    }
+
+    pub(crate) fn with_sites(self, sites: &Sites, limits: &Limits, terms: Option<&Terms>) -> Checked<Self> {
         ensure!(!sites.roots.is_empty(), "routes have no root to be measured from");
         let junction = Point {
             is_root: false,
@@ -77,7 +102,8 @@ impl Network {
             absence: Some(0),
             shortest: FAR,
         };
-        let mut points = vec![junction; sites.vertex_count];
+        let is_large = self.is_large();
+        let mut points = each(is_large, sites.vertex_count, |_| junction);
         let prized = sites.prizes.iter().map(|(&site, &prize)| (site, Some(prize)));
         for (site, absence) in prized.chain(sites.required.iter().map(|&site| (site, None))) {
             let limit = limits.own.get(&site).copied().unwrap_or(limits.usual).into();
@@ -88,34 +114,24 @@ impl Network {
         grounds.for_each(|(&vertex, &number)| points[vertex as usize].candidate = number as u32 + 1);
         sites.roots.iter().for_each(|&root| points[root as usize].is_root = true);
 
-        let (mut first, mut arcs) = (vec![0; points.len() + 1], vec![0; 2 * edges.len()]);
-        edges.iter().flat_map(|edge| edge.ends).for_each(|end| first[end as usize] += 1);
-        (1..first.len()).for_each(|vertex| first[vertex] += first[vertex - 1]);
-        for arc in (0..arcs.len()).rev() {
-            let begin = &mut first[edges[arc / 2].ends[1 - arc % 2] as usize];
-            *begin -= 1;
-            arcs[*begin as usize] = arc as u32;
-        }
-        let mut network = Self { edges, points, first, arcs, is_choice: Vec::new(), fingerprint: 0 };
-        let is_large = network.edges.len() >= MANY_EDGES;
+        let mut network = Self { points, ..self };
         let (distances, (only_ways, fingerprint)) = both(
             is_large,
             || network.distances(|_| true),
             || both(is_large, || network.only_ways(), || network.digest()),
         );
         network.points.iter_mut().zip(distances).for_each(|(point, shortest)| point.shortest = shortest);
-        let is_choice = |&arc: &u32| network.is_proper(arc, &only_ways) && network.fits(arc);
-        let is_choice = match is_large {
-            true => network.arcs.par_iter().map(is_choice).collect(),
-            false => network.arcs.iter().map(is_choice).collect(),
-        };
+        let is_choice = |arc: u32| network.is_proper(arc, &only_ways) && network.fits(arc);
+        let is_choice = each(is_large, network.arcs.len(), |place| is_choice(network.arcs[place]));
         Ok(Self { is_choice, fingerprint, ..network })
     }
 
+    fn is_large(&self) -> bool {
+        self.edges.len() >= MANY_EDGES
+    }
+
+    /// Its points follow its edges.
     fn digest(&self) -> u64 {
-        let of_edges = self.edges.iter().flat_map(|&Edge { ends: [a, b], cost, length }| {
-            [u64::from(a) << 32 | u64::from(b), cost, length.into()]
-        });
         let of_points = self.points.iter().flat_map(|point| {
             [
                 point.limit,
@@ -123,30 +139,31 @@ impl Network {
                 u64::from(point.candidate) << 2 | u64::from(point.is_root) << 1 | u64::from(point.is_group),
             ]
         });
-        of_edges.chain(of_points).fold(self.edges.len() as u64, hash)
+        of_points.fold(self.fingerprint, hash)
     }
 
     /// In a dead end, the one arc that a vertex can be entered by. It is never left by the reverse.
-    fn only_ways(&self) -> Vec<Option<u32>> {
-        let mut only_ways = vec![None; self.points.len()];
-        let mut stack = Vec::from_iter(0..self.points.len() as Vertex);
-        while let Some(vertex) = stack.pop() {
-            let (false, None) = (self.point(vertex).is_group, only_ways[vertex as usize]) else { continue };
+    /// Any thread may settle any vertex: an arc that is ruled out stays so. The order matters only where no root leads.
+    fn only_ways(&self) -> Vec<AtomicU32> {
+        let only_ways = each(self.is_large(), self.points.len(), |_| AtomicU32::new(NO_ARC));
+        let settle = |&vertex: &Vertex| {
+            (!self.point(vertex).is_group).then_some(())?;
             let mut ways = self.all_into(vertex).filter(|&arc| self.is_proper(arc, &only_ways));
-            let first_two = [ways.next(), ways.next()];
-            drop(ways);
-            if let [Some(only), None] = first_two {
-                only_ways[vertex as usize] = Some(only);
-                stack.push(self.tail(only));
-            }
-        }
+            let [Some(only), None] = [ways.next(), ways.next()] else { return None };
+            only_ways[vertex as usize]
+                .compare_exchange(NO_ARC, only, SeqCst, SeqCst)
+                .ok()
+                .map(|_| self.tail(only))
+        };
+        let from = |vertex| std::iter::successors(Some(vertex as Vertex), settle).for_each(drop);
+        each(self.is_large(), self.points.len(), from);
         only_ways
     }
 
     /// Whether a plan could have it, if there were no limits.
-    fn is_proper(&self, arc: u32, only_ways: &[Option<u32>]) -> bool {
+    fn is_proper(&self, arc: u32, only_ways: &[AtomicU32]) -> bool {
         let (tail, head) = (self.point(self.tail(arc)), self.point(self.head(arc)));
-        let is_way_back = only_ways[self.tail(arc) as usize] == Some(arc ^ 1);
+        let is_way_back = only_ways[self.tail(arc) as usize].load(SeqCst) == arc ^ 1;
         self.tail(arc) != self.head(arc)
             && [0, tail.candidate].contains(&head.candidate)
             && !head.is_root
@@ -187,32 +204,47 @@ impl Network {
     }
 
     /// From the roots, along these edges, through no group and no site that is over its limit. `FAR` for such a site.
-    fn distances(&self, has_edge: impl Fn(usize) -> bool) -> Vec<u64> {
-        let mut distances =
-            Vec::from_iter(self.points.iter().map(|point| if point.is_root { 0 } else { FAR }));
-        let roots = (0..).zip(&self.points).filter(|(_, point)| point.is_root);
-        let mut heap = BinaryHeap::from_iter(roots.map(|(root, _)| Reverse((0, root))));
-        // The order only saves work. A street with no fork is followed at once, and again if its other end does better.
-        let mut ahead = None;
-        while let Some(Reverse((distance, vertex))) = ahead.take().or_else(|| heap.pop()) {
-            if distance > distances[vertex as usize] {
-                continue;
-            }
-            let mut streets = 0;
-            for arc in self.all_into(vertex).filter(|&arc| has_edge(arc as usize / 2)) {
-                let (next, further) = (self.tail(arc), distance + self.length(arc));
-                streets += usize::from(!self.point(next).is_group);
-                let may_enter = [0, self.point(vertex).candidate].contains(&self.point(next).candidate);
-                if may_enter && further < distances[next as usize] && further <= self.point(next).limit {
-                    distances[next as usize] = further;
-                    if !self.point(next).is_group {
+    ///
+    /// Each root searches by itself, and goes on from every vertex whose route it has shortened. So whoever gave a vertex its last
+    /// route has tried all arcs from there, in whatever order they took turns. They advance in steps, which only saves work.
+    fn distances(&self, has_edge: impl Fn(usize) -> bool + Sync) -> Vec<u64> {
+        let first = |vertex: usize| AtomicU64::new(if self.points[vertex].is_root { 0 } else { FAR });
+        let distances = each(self.is_large(), self.points.len(), first);
+        let advance = |heap: &mut BinaryHeap<Reverse<(u64, Vertex)>>, reach: u64| {
+            // A street with no fork is followed at once, and again if its other end does better.
+            let mut ahead = None;
+            while let Some(Reverse((distance, vertex))) =
+                ahead.take().or_else(|| (heap.peek()?.0.0 <= reach).then(|| heap.pop())?)
+            {
+                if distance > distances[vertex as usize].load(Relaxed) {
+                    continue;
+                }
+                let mut streets = 0;
+                for arc in self.all_into(vertex).filter(|&arc| has_edge(arc as usize / 2)) {
+                    let (next, further) = (self.tail(arc), distance + self.length(arc));
+                    let (point, known) = (self.point(next), &distances[next as usize]);
+                    streets += usize::from(!point.is_group);
+                    let may_enter = [0, self.point(vertex).candidate].contains(&point.candidate);
+                    let is_shorter =
+                        || further < known.load(Relaxed) && further < known.fetch_min(further, Relaxed);
+                    if may_enter && further <= point.limit && is_shorter() && !point.is_group {
                         heap.extend(ahead.replace(Reverse((further, next))));
                     }
                 }
+                heap.extend(ahead.take_if(|own| streets > 2 || own.0.0 > reach));
             }
-            heap.extend(ahead.take_if(|_| streets > 2));
+        };
+        let roots = (0..).zip(&self.points).filter(|(_, point)| point.is_root);
+        let mut heaps = Vec::from_iter(roots.map(|(root, _)| BinaryHeap::from([Reverse((0, root))])));
+        while let Some(least) = heaps.iter().filter_map(|heap| Some(heap.peek()?.0.0)).min() {
+            let step = |heap| advance(heap, least + least / 4);
+            match self.is_large() {
+                true => heaps.par_iter_mut().with_max_len(1).for_each(step),
+                false => heaps.iter_mut().for_each(step),
+            }
+            heaps.retain(|heap| !heap.is_empty());
         }
-        distances
+        distances.into_iter().map(AtomicU64::into_inner).collect()
     }
 
     /// The shortest routes are a plan, if any is.

@@ -31,8 +31,8 @@ pub fn surely_binds(network: &Network) -> bool {
     let vertices = network.vertices();
     let from = |first: Vertex| (first..vertices.end).find(|&own| network.point(own).is_site());
     let sites = vertices.clone().step_by(vertices.len().div_ceil(SAMPLED_SITES).max(1)).filter_map(from);
-    let late = sites.filter(|&site| invade(network, &mut routes, site) > Some(network.point(site).limit));
-    late.count() as f64 > SURELY_LATE * SAMPLED_SITES as f64
+    let mut late = sites.filter(|&site| invade(network, &mut routes, site) > Some(network.point(site).limit));
+    late.nth((SURELY_LATE * SAMPLED_SITES as f64) as usize).is_some()
 }
 
 /// Prim's algorithm from a site backwards, until it meets a known route. Returns the site's, and notes all on the way.

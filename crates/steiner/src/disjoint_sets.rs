@@ -7,11 +7,6 @@ impl DisjointSets {
         Self((0..size as u32).collect())
     }
 
-    /// Each item points to its set's representative.
-    pub fn of(representatives: Vec<u32>) -> Self {
-        Self(representatives)
-    }
-
     #[inline]
     pub fn find(&mut self, mut item: u32) -> u32 {
         while self.0[item as usize] != item {

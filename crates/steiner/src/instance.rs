@@ -118,8 +118,9 @@ impl Instance {
             }
             None => Reading::new(problem, rounded_to),
         });
-        let file = file.map(|file| file.lacking_penalties(model.lacks_penalties).into());
-        // A large file with a longest route is seldom solved without it, and the model is half of its memory.
+        // Whatever may not fit has had its model built.
+        let lacks_penalties = LazyModel::get(&model).is_some_and(|model| model.lacks_penalties);
+        let file = file.map(|file| file.lacking_penalties(lacks_penalties).into());
         let model = if routes.is_some() && Graph::is_large(graph.edges()) {
             format::Model::lazy(&graph, &sites)
         } else {

@@ -4,9 +4,9 @@
 #[rustfmt::skip]
 const LAYERS: &[&str] = &[
     // Tools
-    "tuning", "bits", "disjoint_sets", "partition", "share", "effort", "aside", "allowance",
+    "tuning", "bits", "lists", "disjoint_sets", "partition", "share", "effort", "aside", "allowance",
     // Graphs, trees and files
-    "graph", "hub", "frontier", "radius", "bottlenecks", "heuristic", "bitmap", "lift", "origins", "format", "settings", "ladder",
+    "graph", "hub", "frontier", "radius", "shortest", "bottlenecks", "heuristic", "bitmap", "lift", "origins", "format", "settings", "ladder",
     "start", "tasks",
     // Bounds, and their witnesses
     "evidence", "bound", "lp", "components",

@@ -29,6 +29,7 @@ mod ladder;
 #[cfg(test)]
 mod layering;
 mod lift;
+pub mod lists;
 pub mod lp;
 mod method;
 mod nested;
@@ -45,6 +46,7 @@ mod schedule;
 mod separator;
 pub mod settings;
 mod share;
+pub mod shortest;
 mod start;
 pub mod tasks;
 mod tiles;

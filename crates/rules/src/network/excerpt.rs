@@ -31,7 +31,7 @@ impl Network {
             }
         }
         let roots = excerpt.places.iter().take_while(|place| place.is_root).count();
-        let mut network = Self::of_links(roots as u32, points, links);
+        let mut network = Self::of_links(roots as u32, points, links, 0);
         network.measure(OUTSIDE, |_| true);
         network
     }
@@ -70,7 +70,8 @@ impl Network {
         };
         let nearest = kept.iter().map(|&vertex| number(self.nearest[vertex as usize])).collect();
         let points = kept.iter().map(|&vertex| *self.point(vertex)).collect();
-        let network = Self { nearest, ..Self::of_links(self.roots, points, links.iter().map(own).collect()) };
+        let network =
+            Self { nearest, ..Self::of_links(self.roots, points, links.iter().map(own).collect(), 0) };
         Part { network, vertices: kept, links, numbers }
     }
 

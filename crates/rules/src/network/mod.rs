@@ -5,6 +5,7 @@
 mod excerpt;
 mod file;
 mod frontier;
+mod routes;
 
 pub use excerpt::Part;
 pub use frontier::Frontier;
@@ -13,7 +14,9 @@ use crate::tuning::COUNTRY_EDGES;
 use rayon::prelude::*;
 use search::Cost;
 use std::ops::Range;
+use std::sync::atomic::AtomicU32;
 use steiner::graph::EdgeId;
+use steiner::lists::{listed, mapped};
 
 pub type Vertex = u32;
 pub type LinkId = u32;
@@ -54,6 +57,15 @@ impl Point {
     }
 }
 
+/// For any thread to write to.
+fn nones(count: usize) -> Vec<AtomicU32> {
+    mapped(true, count, |_| AtomicU32::new(NONE))
+}
+
+fn into_numbers(numbers: Vec<AtomicU32>) -> Vec<u32> {
+    numbers.into_iter().map(AtomicU32::into_inner).collect()
+}
+
 pub struct Network {
     /// They come first.
     pub roots: u32,
@@ -76,18 +88,23 @@ pub struct Network {
 
 impl Network {
     /// Its links are by their heads, each of which has its absence first. No route has been measured.
-    fn of_links(roots: u32, points: Vec<Point>, links: Vec<Link>) -> Self {
-        let ids = || (0..links.len() as LinkId).map(|id| (id, links[id as usize].tail));
-        let absences = ids().filter(|own| own.1 == NONE).map(|own| own.0);
-        let first_in = Vec::from_iter(absences.chain([links.len() as LinkId]));
+    fn of_links(roots: u32, points: Vec<Point>, links: Vec<Link>, file_edges: usize) -> Self {
+        let is_country = file_edges >= COUNTRY_EDGES;
+        let mut first_in = listed(is_country, links.len(), |ids, firsts| {
+            firsts.extend(ids.filter(|&id| links[id].tail == NONE).map(|id| id as LinkId))
+        });
+        first_in.push(links.len() as LinkId);
+        // The scattered passes read only these, which are a sixth of the links.
+        let tails = mapped(is_country, links.len(), |id| links[id].tail);
+        let ids = || (0..tails.len() as LinkId).zip(&tails).filter(|own| *own.1 != NONE);
         let (mut first_out, mut outward) = (vec![0; points.len() + 1], vec![0; links.len() - points.len()]);
-        ids().filter(|own| own.1 != NONE).for_each(|(_, tail)| first_out[tail as usize] += 1);
+        ids().for_each(|(_, &tail)| first_out[tail as usize] += 1);
         (1..first_out.len()).for_each(|vertex| first_out[vertex] += first_out[vertex - 1]);
-        for (id, tail) in ids().rev().filter(|own| own.1 != NONE) {
+        for (id, &tail) in ids().rev() {
             first_out[tail as usize] -= 1;
             outward[first_out[tail as usize] as usize] = id;
         }
-        let (choices, links_of_choices, file_edges, forgone) = Default::default();
+        let (choices, links_of_choices, forgone) = Default::default();
         Self {
             roots,
             nearest: first_in[..points.len()].to_vec(),

@@ -119,6 +119,8 @@ pub(super) struct StatedGraph<'a> {
     pub roots: Vec<Vertex>,
     pub prizes: Vec<StatedPrize<'a>>,
     pub groups: Vec<Vertex>,
+    /// A large file with a longest route is seldom solved without it, and the model is half of its time and its memory.
+    pub has_routes: bool,
 }
 
 impl StatedGraph<'_> {
@@ -194,8 +196,15 @@ impl StatedGraph<'_> {
             Some(Rounding::Auto) | None => finest,
         };
         let mut counted = self.counted_in(places);
-        let may_overflow = counted.model.lacks_penalties
-            || capped_sum(counted.model.graph.edges().iter().map(|edge| edge.cost)) == TOO_DEAR;
+        let wants_ample =
+            rounding == Some(Rounding::Auto) && self.vertices <= MOST_VERTICES_BEFORE_LEAN_TOLLS;
+        let surely_fits = self.has_routes
+            && Graph::is_large(counted.graph.edges())
+            && Model::surely_fits(&counted.graph, &counted.sites)
+                .is_some_and(|is_lean| !(is_lean && wants_ample));
+        let may_overflow = !surely_fits
+            && (counted.model.lacks_penalties
+                || capped_sum(counted.model.graph.edges().iter().map(|edge| edge.cost)) == TOO_DEAR);
         // A stored job's decimals are found anew, so `auto` must round wherever it always has.
         let overflows = |tree: Tree| tree.cost == TOO_DEAR;
         let must_round = may_overflow
@@ -203,8 +212,7 @@ impl StatedGraph<'_> {
                 || rounding == Some(Rounding::Auto)
                     && counted.model.lacks_penalties
                     && !self.counted_in(0).model.lacks_penalties
-                || rounding == Some(Rounding::Auto)
-                    && self.vertices <= MOST_VERTICES_BEFORE_LEAN_TOLLS
+                || wants_ample
                     && counted.ample_tree().is_some_and(overflows)
                     && !self.counted_in(0).ample_tree().is_some_and(overflows));
         if must_round {
@@ -217,6 +225,7 @@ impl StatedGraph<'_> {
                 return Err(ParseError { line, fault: Fault::TooFine { places, fitting } });
             }
             places = fitting;
+            LazyModel::force(&counted.model);
         }
         let may_differ = 0..self.edges.already_in(places).map_or(self.edges.len(), |_| 0);
         let changed = may_differ.map(|edge| (edge as EdgeId, self.edges.number(edge).1));

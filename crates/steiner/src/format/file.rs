@@ -43,6 +43,7 @@ impl File {
         count: Count,
     ) -> Result<Self, ParseError> {
         let (size, has_root) = ((stated.vertices as u64, stated.edges.len()), !stated.roots.is_empty());
+        stated.has_routes = routes.is_some();
         let numbering = Numbering::of(&mut stated);
         let doubts = Vec::from_iter(routes.as_ref().and_then(|section| section.note(&stated, &numbering)));
         let routes = routes.map(|section| section.finish(size, has_root, &numbering)).transpose()?;

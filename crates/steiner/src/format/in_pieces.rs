@@ -8,10 +8,12 @@ use super::routes::RoutesSection;
 use super::stp::MAX_NAME_LETTERS;
 use super::{Fault, File, MAX_EDGES, MAX_VERTICES, ParseError, Scale};
 use crate::graph::{Edge, Vertex};
+use crate::lists::mapped;
 use crate::share::lock;
 use pieces::{Demand, Error, Site};
 use rayon::prelude::*;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 /// What no edge's end can be.
 const UNREAD: Vertex = Vertex::MAX;
@@ -57,18 +59,18 @@ pub(super) fn parse(bytes: &[u8], count: Count) -> Result<File, ParseError> {
 fn read(file: &pieces::File, count: usize) -> Result<Listed, Error> {
     let unread = Edge { ends: [UNREAD; 2], cost: 0 };
     let mut edges = Vec::from_par_iter(rayon::iter::repeat_n(unread, count));
-    let lengths = Mutex::new(vec![0; file.manifest.facts.limit.map_or(0, |_| count)]);
+    let lengths = mapped(true, file.manifest.facts.limit.map_or(0, |_| count), |_| AtomicU32::new(0));
     let sites = Mutex::new(Vec::with_capacity(file.manifest.total(|piece| piece.sites) as usize));
     pieces::gather::<_, Error>(&mut edges, file.pieces(), |piece| {
         let own = file.graph(piece)?;
         lock(&sites).extend(own.sites);
         if file.manifest.facts.limit.is_some() {
-            let mut lengths = lock(&lengths);
-            own.edges.iter().for_each(|edge| lengths[edge.number as usize] = edge.length);
+            own.edges.iter().for_each(|edge| lengths[edge.number as usize].store(edge.length, Relaxed));
         }
         Ok(own.edges.iter().map(|edge| (edge.number, Edge { ends: edge.ends, cost: edge.cost })).collect())
     })?;
-    let (lengths, mut sites) = (std::mem::take(&mut *lock(&lengths)), std::mem::take(&mut *lock(&sites)));
+    let lengths = lengths.into_iter().map(AtomicU32::into_inner).collect();
+    let mut sites = std::mem::take(&mut *lock(&sites));
     sites.par_sort_unstable_by_key(|site| site.vertex);
     // There are as many as places for them, so none was given twice.
     let is_whole = edges.par_iter().all(|edge| edge.ends[0] != UNREAD);
@@ -111,6 +113,7 @@ fn problem(
         roots: those(|site| site.demand == Some(Demand::Root)).collect(),
         prizes: sites.iter().filter_map(prize).collect(),
         groups,
+        has_routes: false,
     };
     let number = |vertex: Vertex| u64::from(vertex) + 1;
     let allowances = sites.iter().filter_map(|site| Some((number(site.vertex), site.allowance?)));

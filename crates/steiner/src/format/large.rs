@@ -71,7 +71,9 @@ impl Forest {
         }
         drop(live);
         taken.par_iter_mut().for_each(|own| own.sort_unstable());
-        Self { edges: taken.concat(), roots: (0..vertices as Vertex).into_par_iter().map(root).collect() }
+        let mut edges = Vec::new();
+        crate::lists::append(&mut edges, &taken);
+        Self { edges, roots: (0..vertices as Vertex).into_par_iter().map(root).collect() }
     }
 
     /// Takes leaves away for as long as they `may_go`. `went` is told of each, with its edge and the vertex at the other end.

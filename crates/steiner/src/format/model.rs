@@ -13,6 +13,7 @@ use crate::bitmap;
 use crate::disjoint_sets::DisjointSets;
 use crate::graph::{Edge, Graph, Role, TOO_DEAR, Vertex, capped_sum};
 use crate::heuristic::{Tree, quick_tree};
+use crate::lists::{listed, mapped};
 use crate::radius::radius;
 use crate::share::lock;
 use proof::format::Leaf;
@@ -77,6 +78,13 @@ impl Model {
         Self::without_penalties(file, sites).unwrap_or_else(|| Self::built(Builder::new(file, sites)))
     }
 
+    /// Whether its tolls are lean, if the simplest plan surely fits with them. That takes a third as long as the model.
+    pub fn surely_fits(file: &Graph, sites: &Sites) -> Option<bool> {
+        let builder = (!sites.are_plain() && !sites.roots.is_empty()).then(|| Builder::new(file, sites))?;
+        let of_prizes = builder.tolls.leaf.saturating_mul(sites.prizes.len() as Cost);
+        (capped_sum([builder.offset, of_prizes, builder.most]) < TOO_DEAR).then_some(builder.tolls.is_lean)
+    }
+
     pub fn lazy(file: &Arc<Graph>, sites: &Arc<Sites>) -> LazyModel {
         let (file, sites) = (file.clone(), sites.clone());
         LazyModel::new(Box::new(move || Self::new(&file, &sites)))
@@ -92,6 +100,7 @@ impl Model {
     }
 
     fn built(mut builder: Builder) -> Self {
+        builder.add_edges();
         let (sites, hub) = (builder.sites, builder.add_hub());
         builder.add_prizes(hub);
         let Builder { vertices, mut edges, roles, offset, mut simplest, homes, tolls, root, .. } = builder;
@@ -167,6 +176,8 @@ struct Builder<'a> {
     /// A terminal that is no group, and a root if there is any.
     root: Option<Vertex>,
     tolls: Tariff,
+    /// More than the simplest plan costs.
+    most: Cost,
     /// The vertices of the simplest plan.
     simplest: Vec<bool>,
     vertices: usize,
@@ -184,22 +195,26 @@ impl<'a> Builder<'a> {
             file.terminals().iter().partition(|&&at| is_group[at as usize]);
         let root = sites.roots.first().or(others.first()).copied();
         let trunk = |edge: &&Edge| !edge.ends.iter().any(|&end| is_group[end as usize]);
-        let between_roots = sites.roots.windows(2).map(|pair| Edge { ends: [pair[0], pair[1]], cost: 0 });
-        let mut lines: Vec<Edge> =
-            file.edges().iter().filter(trunk).copied().chain(between_roots.clone()).collect();
-        let large = Graph::is_large(file.edges()).then(|| Forest::of(file.vertex_count(), &lines, |_| true));
-        let (forest, mut sets) = match &large {
+        let is_large = Graph::is_large(file.edges());
+        let mut lines = listed(is_large, file.edges().len(), |own, lines| {
+            lines.extend(file.edges()[own].iter().filter(trunk))
+        });
+        lines.extend(between_roots(sites));
+        let large = is_large.then(|| Forest::of(file.vertex_count(), &lines, |_| true));
+        let (forest, homes) = match &large {
             Some(Forest { edges, roots }) => (
                 capped_sum(edges.iter().map(|&edge| lines[edge as usize].cost)),
-                DisjointSets::of(roots.clone()),
+                homes(file, &is_group, roots),
             ),
             None => {
                 lines.sort_unstable_by_key(|edge| edge.cost);
                 let mut sets = DisjointSets::new(file.vertex_count());
-                (capped_sum(lines.iter().filter(|edge| sets.join(edge.ends)).map(|edge| edge.cost)), sets)
+                let forest =
+                    capped_sum(lines.iter().filter(|edge| sets.join(edge.ends)).map(|edge| edge.cost));
+                let sets = Vec::from_iter((0..file.vertex_count() as Vertex).map(|vertex| sets.find(vertex)));
+                (forest, homes(file, &is_group, &sets))
             }
         };
-        let homes = homes(file, &is_group, &mut sets);
 
         let is_home = |vertex: Vertex| homes[vertex as usize].is_some();
         let drop = |&group: &Vertex| {
@@ -211,7 +226,9 @@ impl<'a> Builder<'a> {
             drops.into_iter().map(|(_, cost)| cost).max().unwrap_or(0)
         };
         let needs_cable = !groups.is_empty() || others.len() > sites.roots.len().max(1);
-        let cable = groups.iter().map(drop).chain(needs_cable.then_some(forest));
+        let drops =
+            listed(is_large, groups.len(), |own, sums| sums.push(capped_sum(groups[own].iter().map(drop))));
+        let cable = drops.into_iter().chain(needs_cable.then_some(forest));
         let dear = capped_sum(sites.prizes.iter().map(|prize| prize.cost).chain(cable).chain([1]));
         let first_home = homes.iter().flatten().next().filter(|_| needs_cable);
         let mut simplest: Vec<_> =
@@ -228,6 +245,7 @@ impl<'a> Builder<'a> {
             tolls: Tariff::new(leaves, root.is_some(), forest, dear, |least| {
                 detour(file, sites, &homes, (lines, large), least)
             }),
+            most: capped_sum([forest, dear]),
             simplest,
             vertices: file.vertex_count(),
             edges: Vec::new(),
@@ -240,12 +258,20 @@ impl<'a> Builder<'a> {
             homes,
         };
         builder.offset = builder.tolls.leaf.saturating_mul(groups.len() as Cost).min(TOO_DEAR);
+        builder
+    }
+
+    fn add_edges(&mut self) {
+        let Self { file, sites, .. } = *self;
         let mut is_wanted = vec![false; file.vertex_count()];
         let prized = sites.prizes.iter().filter(|prize| prize.cost > 0).map(|prize| &prize.site);
         file.terminals().iter().chain(prized).for_each(|&site| is_wanted[site as usize] = true);
-        builder.edges =
-            file.edges().iter().map(|edge| builder.tolled(edge, &is_wanted)).chain(between_roots).collect();
-        builder
+        let (edges, links) = (file.edges(), Vec::from_iter(between_roots(sites)));
+        self.edges =
+            mapped(Graph::is_large(edges), edges.len() + links.len(), |edge| match edges.get(edge) {
+                Some(own) => self.tolled(own, &is_wanted),
+                None => links[edge - edges.len()],
+            });
     }
 
     fn tolled(&self, &Edge { ends, cost }: &Edge, is_wanted: &[bool]) -> Edge {
@@ -324,6 +350,10 @@ impl<'a> Builder<'a> {
     }
 }
 
+fn between_roots(sites: &Sites) -> impl Iterator<Item = Edge> {
+    sites.roots.windows(2).map(|pair| Edge { ends: [pair[0], pair[1]], cost: 0 })
+}
+
 /// Where a plan can serve the site from.
 fn places(file: &Graph, sites: &Sites, homes: &[Option<Vertex>], site: Vertex) -> Vec<Vertex> {
     let drops = file.neighbours(site).iter().map(|next| next.vertex);
@@ -363,19 +393,18 @@ fn detour(
 }
 
 /// Names the sets of vertices that can serve every terminal. Groups are in none.
-fn homes(file: &Graph, is_group: &[bool], sets: &mut DisjointSets) -> Vec<Option<Vertex>> {
+fn homes(file: &Graph, is_group: &[bool], sets: &[Vertex]) -> Vec<Option<Vertex>> {
     // How many terminals in a row each set can serve, from the first on.
-    let mut served = vec![0; file.vertex_count()];
-    for (before, &terminal) in file.terminals().iter().enumerate() {
+    let mut served = vec![0u32; file.vertex_count()];
+    for (before, &terminal) in (0..).zip(file.terminals()) {
         let drops = file.neighbours(terminal).iter().filter(|_| is_group[terminal as usize]);
         for place in drops.map(|next| next.vertex).chain([terminal]) {
-            let count = &mut served[sets.find(place) as usize];
-            *count += usize::from(*count == before);
+            let count = &mut served[sets[place as usize] as usize];
+            *count += u32::from(*count == before);
         }
     }
-    let home = |vertex| {
-        let set = sets.find(vertex);
-        (served[set as usize] == file.terminals().len() && !is_group[vertex as usize]).then_some(set)
-    };
-    (0..file.vertex_count() as Vertex).map(home).collect()
+    mapped(Graph::is_large(file.edges()), sets.len(), |vertex| {
+        let serves_all = served[sets[vertex] as usize] as usize == file.terminals().len();
+        (serves_all && !is_group[vertex]).then_some(sets[vertex])
+    })
 }

@@ -374,7 +374,15 @@ impl<'a> Parser<'a> {
         let has_new_lines =
             self.speaks_of_prizes || self.group_count.is_some() || !roots.is_empty() || !prizes.is_empty();
         let edges = StatedEdges::Lines(self.edges);
-        let stated = StatedGraph { vertices: vertices as usize, edges, terminals, roots, prizes, groups };
+        let stated = StatedGraph {
+            vertices: vertices as usize,
+            edges,
+            terminals,
+            roots,
+            prizes,
+            groups,
+            has_routes: false,
+        };
         let file = File::of(stated, self.routes, self.protection, self.exchanges, count)?;
         Ok(File {
             name: self.name,
