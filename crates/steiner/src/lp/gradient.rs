@@ -24,7 +24,8 @@ use crate::tuning::{
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHTS, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, LP_SUPPLE_SHARE,
     LP_SUPPLENESS, MOST_DUAL_SHARE, PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE,
-    SHARD_SIZES, SHARDS_PER_THREAD, WORKING_SET_CREEP, WORKING_SET_MARGINS,
+    SHARD_SIZES, SHARDS_PER_THREAD, STREETS_FEWEST_ITERATIONS, STREETS_LONG_RUNS_CREEP, WORKING_SET_CREEP,
+    WORKING_SET_MARGINS,
 };
 use std::sync::OnceLock;
 
@@ -165,7 +166,13 @@ impl Steps {
         let board = Board::new(&mut shards, values.len(), effort)?;
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * (awake_size + asleep_size) as u64;
-        let fewest = if focus.is_some() { FOCUS_FEWEST_ITERATIONS } else { LP_FEWEST_ITERATIONS };
+        let fewest = match focus {
+            Some(_) => FOCUS_FEWEST_ITERATIONS,
+            None if graph.1.is_some_and(Chains::has_taps) && thin < STREETS_LONG_RUNS_CREEP => {
+                STREETS_FEWEST_ITERATIONS
+            }
+            None => LP_FEWEST_ITERATIONS,
+        };
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
             .clamp(fewest, LP_MOST_ITERATIONS) as usize;
         let supple = if graph.1.is_some() { (LP_SUPPLE_SHARE * count as f64) as usize } else { 0 };

@@ -13,6 +13,7 @@ mod cut_lp;
 mod descent;
 mod differences;
 pub mod digraph;
+mod equations;
 mod evening;
 mod exact_dual;
 mod falling;

@@ -1,14 +1,12 @@
 //! Finds odd sums of equations modulo two whose variables add up to little.
 //!
 //! Gaussian elimination takes the largest variable first (after Koster, Zymolka and Kutschka 2009). Small ones are
-//! never eliminated, but they are most of a sum. So they are only weighed, by a sketch: a few bits for each, which
-//! cancel as the variables would.
+//! never eliminated. They are only weighed, by a sketch: a few bits for each, which cancel as the variables would.
+//!
+//! An equation with much slack is a *rider*. Pivots are added to it, and it to nothing, since no sum has room for two.
 
 use crate::effort::Effort;
-use crate::tuning::{
-    PARITY_BIT_VALUE, PARITY_LEAST_ELIMINATED, PARITY_LONGEST_SUMS, PARITY_MOST_USES, PARITY_MOST_VALUE,
-    PARITY_NOISES, PARITY_SKETCH_WORDS,
-};
+use crate::tuning::{Halving, PARITY_SKETCH_WORDS};
 use rand::Rng;
 use search::mix;
 use std::collections::BinaryHeap;
@@ -32,21 +30,23 @@ struct Sum {
     large: Range<u32>,
     small: Sketch,
     is_odd: bool,
-    /// Of all its variables.
-    value: f32,
+    /// What its variables must stay below. It is less than 1 for a rider.
+    room: f32,
+    /// The least is the best pivot. A rider is none, and nor is a sum that has been wanted.
+    weight: f32,
     /// The two sums that it was made from, unless it is an equation.
     parts: [u32; 2],
     /// Another sum with the same first variable.
     next: u32,
+    /// Where the best of its earlier forms is among the wanted.
+    wanted: u32,
 }
 
-#[derive(Default)]
 pub struct System {
-    /// Its sums are then shorter, and its order far more random.
-    pub has_chains: bool,
+    halving: Halving,
+    small_count: u64,
     /// Of the large variables.
     values: Vec<f32>,
-    small_count: u64,
     sums: Vec<Sum>,
     lists: Vec<u32>,
 }
@@ -56,12 +56,13 @@ struct Elimination {
     system: System,
     /// For each variable, a sum that begins with it.
     firsts: Vec<u32>,
-    wanted: Vec<u32>,
+    /// Each after its merit.
+    wanted: Vec<(f32, u32)>,
 }
 
 impl Sketch {
-    fn add(&mut self, other: Self) {
-        (0..PARITY_SKETCH_WORDS).for_each(|word| self.0[word] ^= other.0[word]);
+    fn plus(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] ^ other.0[word]))
     }
 
     fn bits(self) -> u32 {
@@ -69,41 +70,49 @@ impl Sketch {
     }
 }
 
-impl Variable {
-    /// A hash of the large ones that do not cancel, and about what the small ones add up to.
-    pub fn name_of_sum(variables: impl Iterator<Item = Self>) -> (u64, f32) {
-        variables.fold((0, 0.0), |(name, value), variable| match variable {
-            Self::Large(large) => (name ^ mix(u64::from(large) + 1), value),
-            Self::Small(sketch) => (name, value + PARITY_BIT_VALUE * sketch.bits() as f32),
-        })
-    }
-}
-
 impl System {
+    pub fn new(halving: Halving) -> Self {
+        Self { halving, small_count: 0, values: vec![], sums: vec![], lists: vec![] }
+    }
+
     pub fn variable(&mut self, value: f32) -> Variable {
-        if value >= PARITY_LEAST_ELIMINATED {
-            self.values.push(value);
-            return Variable::Large(self.values.len() as u32 - 1);
+        if value < self.halving.least_eliminated {
+            return self.small(value);
         }
+        self.values.push(value);
+        Variable::Large(self.values.len() as u32 - 1)
+    }
+
+    /// One that is never eliminated, and takes this share of whatever room its sum has.
+    pub fn small(&mut self, value: f32) -> Variable {
         self.small_count += 1;
         let (mut sketch, hash) = (Sketch::default(), mix(self.small_count).to_le_bytes());
-        for &bit in &hash[1..][..(value / PARITY_BIT_VALUE + f32::from(hash[0]) / 256.0) as usize] {
+        for &bit in &hash[1..][..(value / self.halving.bit_value + f32::from(hash[0]) / 256.0) as usize] {
             sketch.0[usize::from(bit / 64)] ^= 1 << (bit % 64);
         }
         Variable::Small(sketch)
     }
 
+    /// A hash of the large ones that do not cancel, and about what the small ones add up to.
+    pub fn name_of_sum(&self, variables: impl Iterator<Item = Variable>) -> (u64, f32) {
+        variables.fold((0, 0.0), |(name, value), variable| match variable {
+            Variable::Large(large) => (name ^ mix(u64::from(large) + 1), value),
+            Variable::Small(sketch) => (name, value + self.halving.bit_value * sketch.bits() as f32),
+        })
+    }
+
     /// Adds the next equation: these variables, which may repeat, add up to an odd or an even number.
-    pub fn equation(&mut self, variables: impl Iterator<Item = Variable>, is_odd: bool) {
-        let (start, mut small) = (self.lists.len(), Sketch::default());
+    /// One that leaves them less `room` than 1 is a rider.
+    pub fn equation(&mut self, variables: impl Iterator<Item = Variable>, is_odd: bool, room: f32) {
+        let (start, mut small) = (self.lists.len() as u32, Sketch::default());
         for variable in variables {
             match variable {
                 Variable::Large(large) => self.lists.push(large),
-                Variable::Small(sketch) => small.add(sketch),
+                Variable::Small(sketch) => small = small.plus(sketch),
             }
         }
-        let large = start as u32..self.lists.len() as u32;
-        self.sums.push(Sum { large, small, is_odd, value: 0.0, parts: [NONE; 2], next: NONE });
+        let (large, parts) = (start..self.lists.len() as u32, [NONE; 2]);
+        self.sums.push(Sum { large, small, is_odd, room, weight: 0.0, parts, next: NONE, wanted: NONE });
     }
 
     /// The equations of some wanted sums, best first, less those that are much like earlier ones.
@@ -112,32 +121,32 @@ impl System {
         let mut elimination = self.in_random_order(random);
         elimination.run(effort);
         let Elimination { system, mut wanted, .. } = elimination;
-        wanted.sort_by(|&a, &b| system.sums[a as usize].value.total_cmp(&system.sums[b as usize].value));
+        wanted.sort_by(|a, b| b.0.total_cmp(&a.0));
         let mut uses = vec![0; self.sums.len()];
         let is_new = |parts: &Vec<usize>| {
-            let is_new = parts.iter().map(|&part| uses[part]).sum::<usize>() < PARITY_MOST_USES * parts.len();
+            let is_new =
+                parts.iter().map(|&part| uses[part]).sum::<usize>() < self.halving.uses * parts.len();
             parts.iter().for_each(|&part| uses[part] += usize::from(is_new));
             is_new
         };
-        wanted.into_iter().map(|sum| system.equations_of(sum)).filter(is_new).collect()
+        wanted.into_iter().map(|sum| system.equations_of(sum.1)).filter(is_new).collect()
     }
 
     fn in_random_order(&self, random: &mut impl Rng) -> Elimination {
-        let noise = PARITY_NOISES[usize::from(self.has_chains)];
         // Positive floats are in the order of their bits.
         let key = |(index, value): (u64, &f32)| {
-            u64::from(!(value * random.random_range(1.0..noise)).to_bits()) << 32 | index
+            let noise = random.random_range(1.0..self.halving.noise).powi(self.halving.noise_power);
+            u64::from(!(value * noise).to_bits()) << 32 | index
         };
         let mut order: Vec<u64> = (0..).zip(&self.values).map(key).collect();
         order.sort_unstable();
         let mut numbers = vec![0; order.len()];
         (0..).zip(&order).for_each(|(number, &key)| numbers[key as u32 as usize] = number);
         let system = System {
-            has_chains: self.has_chains,
             values: order.iter().map(|&key| self.values[key as u32 as usize]).collect(),
-            sums: Vec::with_capacity(4 * self.sums.len()),
-            lists: Vec::with_capacity(8 * self.lists.len()),
-            small_count: 0,
+            sums: Vec::with_capacity(8 * self.sums.len()),
+            lists: Vec::with_capacity(16 * self.lists.len()),
+            ..Self::new(self.halving)
         };
         let mut elimination = Elimination { system, firsts: vec![NONE; order.len()], wanted: vec![] };
         let mut own = vec![];
@@ -148,7 +157,7 @@ impl System {
             let lists = &mut elimination.system.lists;
             let start = lists.len() as u32;
             lists.extend(own.chunk_by(|a, b| a == b).filter(|same| same.len() % 2 == 1).map(|same| same[0]));
-            elimination.add(start, sum.small, sum.is_odd, [NONE; 2]);
+            elimination.add(start, sum.clone());
         }
         elimination
     }
@@ -193,21 +202,35 @@ impl System {
 
 impl Elimination {
     /// Adds the sum whose large variables are listed from `start` on.
-    fn add(&mut self, start: u32, small: Sketch, is_odd: bool, parts: [u32; 2]) {
-        let System { values, sums, lists, has_chains, .. } = &mut self.system;
-        let longest = PARITY_LONGEST_SUMS[usize::from(*has_chains)];
-        let (large, bits, index) = (&lists[start as usize..], small.bits(), sums.len() as u32);
-        let value = large.iter().map(|&variable| values[variable as usize]).sum::<f32>()
-            + PARITY_BIT_VALUE * bits as f32;
-        let mut next = NONE;
-        if is_odd && value < PARITY_MOST_VALUE {
-            self.wanted.push(index);
-        } else if let Some(&first) = large.first().filter(|_| large.len() + bits as usize <= longest) {
-            next = std::mem::replace(&mut self.firsts[first as usize], index);
-        } else if parts[0] != NONE {
+    fn add(&mut self, start: u32, mut sum: Sum) {
+        let System { values, sums, lists, halving, .. } = &mut self.system;
+        let (own, bits, index) = (&lists[start as usize..], sum.small.bits(), sums.len() as u32);
+        let large = own.iter().map(|&variable| values[variable as usize]).sum::<f32>();
+        let value = large + sum.room * halving.bit_value * bits as f32;
+        let is_wanted = sum.is_odd && value < sum.room * halving.most_share;
+        if is_wanted {
+            let merit = match halving.has_riders() {
+                true => (sum.room - large) / (bits as f32 + 2.0).sqrt(),
+                false => -value,
+            };
+            match self.wanted.get_mut(sum.wanted as usize) {
+                Some(known) if known.0 < merit => *known = (merit, index),
+                Some(_) => {}
+                None => {
+                    sum.wanted = self.wanted.len() as u32;
+                    self.wanted.push((merit, index));
+                }
+            }
+        }
+        let rides = sum.room < 1.0 || sum.wanted != NONE;
+        sum.weight = if rides { f32::INFINITY } else { value };
+        let goes_on = own.len() + bits as usize <= halving.longest && (!is_wanted || halving.has_riders());
+        if let Some(&first) = own.first().filter(|_| goes_on) {
+            sum.next = std::mem::replace(&mut self.firsts[first as usize], index);
+        } else if sum.parts[0] != NONE && !is_wanted {
             return lists.truncate(start as usize);
         }
-        sums.push(Sum { large: start..lists.len() as u32, small, is_odd, value, parts, next });
+        sums.push(Sum { large: start..lists.len() as u32, ..sum });
     }
 
     fn run(&mut self, effort: &mut Effort) {
@@ -218,20 +241,20 @@ impl Elimination {
             rivals.extend(std::iter::successors(is_sum(self.firsts[variable]), |&sum| {
                 is_sum(sums[sum as usize].next)
             }));
-            let value = |sum: u32| sums[sum as usize].value;
-            let Some(&least) = rivals.iter().min_by(|&&a, &&b| value(a).total_cmp(&value(b))) else {
+            let weight = |sum: u32| sums[sum as usize].weight;
+            let least = rivals.iter().min_by(|&&a, &&b| weight(a).total_cmp(&weight(b)));
+            let Some(&least) = least.filter(|&&least| weight(least).is_finite()) else {
                 continue;
             };
             let pivot = sums[least as usize].clone();
             for &index in rivals.iter().filter(|&&index| index != least) {
-                let (mut sum, start) =
-                    (self.system.sums[index as usize].clone(), self.system.lists.len() as u32);
+                let (sum, start) = (self.system.sums[index as usize].clone(), self.system.lists.len() as u32);
                 if !effort.spend(40 + 4 * (sum.large.len() + pivot.large.len()) as u64) {
                     return;
                 }
                 self.system.list_either(&sum, &pivot);
-                sum.small.add(pivot.small);
-                self.add(start, sum.small, sum.is_odd != pivot.is_odd, [index, least]);
+                let (is_odd, small) = (sum.is_odd != pivot.is_odd, sum.small.plus(pivot.small));
+                self.add(start, Sum { is_odd, small, parts: [index, least], ..sum });
             }
         }
     }

@@ -5,36 +5,43 @@
 
 use super::chains::Chains;
 use super::digraph::Arc;
+use super::equations::is_high;
 use super::evening::falls;
 use super::row::Row;
-use crate::tuning::{ZERO_HALF_NEGLIGIBLE, ZERO_HALF_POOL_WIDTH, ZERO_HALF_TIGHT_SLACK};
+use crate::tuning::{Halving, ZERO_HALF_NEGLIGIBLE};
 
 #[derive(Default)]
 pub(super) struct Pools {
     /// For each arc the first of its pool. Empty if there are no chains.
     firsts: Vec<Arc>,
-    /// The order between neighbouring pools, where that is nearly tight.
+    /// The order between neighbouring pools, where that is tight enough.
     pub steps: Vec<Row>,
 }
 
 impl Pools {
     /// Of the arcs of these `rows`.
-    pub fn new<'a>(chains: &Chains, rows: impl Iterator<Item = &'a Row>, values: &[f64]) -> Self {
+    pub fn new<'a>(
+        chains: &Chains,
+        rows: impl Iterator<Item = &'a Row>,
+        values: &[f64],
+        halving: Halving,
+    ) -> Self {
         let mut is_in_a_row = vec![false; values.len()];
         rows.flat_map(Row::arcs).for_each(|&arc| is_in_a_row[arc as usize] = true);
         let mut own = Self { firsts: (0..values.len() as Arc).collect(), steps: vec![] };
         let value = |arc: Arc| values[arc as usize];
+        let is_used = |arc: Arc| value(arc) as f32 > ZERO_HALF_NEGLIGIBLE;
         for arcs in chains.long_ones() {
-            let used = arcs.iter().copied().take_while(|&arc| value(arc) as f32 > ZERO_HALF_NEGLIGIBLE);
-            let mut used = used.filter(|&arc| is_in_a_row[arc as usize]).peekable();
-            while let Some((arc, &next)) = used.next().zip(used.peek()) {
+            let mut held = arcs.iter().copied().filter(|&arc| is_in_a_row[arc as usize]).peekable();
+            while let Some((arc, &next)) = held.next().filter(|&arc| is_used(arc)).zip(held.peek()) {
                 let first = own.firsts[arc as usize];
-                if value(first) < value(next) + ZERO_HALF_POOL_WIDTH
-                    && (value(first) > 0.5) == (value(next) > 0.5)
+                if is_used(next)
+                    && value(first) < value(next) + halving.pool_width
+                    && is_high(value(first)) == is_high(value(next))
                 {
                     own.firsts[next as usize] = first;
-                } else if value(next) > ZERO_HALF_TIGHT_SLACK
-                    && value(arc) < value(next) + ZERO_HALF_TIGHT_SLACK
+                } else if (value(next) > halving.least_stepped_to || is_high(value(arc)))
+                    && value(arc) < value(next) + f64::from(halving.most_slack)
                 {
                     own.steps.push(falls(arc, next));
                 }

@@ -5,10 +5,7 @@ use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use crate::effort::Effort;
 use crate::graph::Vertex;
-use crate::tuning::{
-    PLAIN_JUNCTION_MOST_WAYS, ROWS_MOST_THREADS, ROWS_PER_THREAD, ZERO_HALF_NEGLIGIBLE,
-    ZERO_HALF_PLAIN_TIGHT_SLACK, ZERO_HALF_TIGHT_SLACK,
-};
+use crate::tuning::{PLAIN_JUNCTION_MOST_WAYS, ROWS_MOST_THREADS, ROWS_PER_THREAD, ZERO_HALF_NEGLIGIBLE};
 use search::{Cost, mix};
 use std::ops::{AddAssign, SubAssign};
 
@@ -198,18 +195,18 @@ pub(super) fn violated_at_vertices(
     at_vertices(digraph, chains, values, feeds, margin, |_, used| used > margin.abs())
 }
 
-/// The nearly tight rows about those vertices that have a fractional arc.
+/// The rows with less than some `slack` about the vertices that have a fractional one.
 pub(super) fn tight_at_vertices(
     digraph: &Digraph,
     chains: Option<&Chains>,
     values: &[f64],
     feeds: bool,
+    slack: f64,
 ) -> Vec<Row> {
     let is_fractional =
         |arc: Arc| values[arc as usize].min(1.0 - values[arc as usize]) as f32 > ZERO_HALF_NEGLIGIBLE;
-    let slack = if chains.is_some() { ZERO_HALF_TIGHT_SLACK } else { ZERO_HALF_PLAIN_TIGHT_SLACK };
     let is_wanted = |vertex, used| {
-        used > slack
+        used > slack.min(1.0 - slack)
             && digraph.links(vertex).iter().any(|&(_, arc)| is_fractional(arc) || is_fractional(arc ^ 1))
     };
     at_vertices(digraph, chains, values, feeds, -slack, is_wanted)

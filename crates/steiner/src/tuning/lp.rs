@@ -85,6 +85,9 @@ pub(crate) const ERRAND_PATIENCE: u64 = 6;
 pub(crate) const LP_FEWEST_ITERATIONS: f64 = 60.0;
 pub(crate) const LP_MOST_ITERATIONS: f64 = 2000.0;
 pub(crate) const LP_ITERATION_BALANCE: f64 = 0.4;
+/// With drops there are at least so many, below this creep. A cut that is violated by a hundredth needs values as exact.
+pub(crate) const STREETS_FEWEST_ITERATIONS: f64 = 400.0;
+pub(crate) const STREETS_LONG_RUNS_CREEP: f64 = 2e-3;
 /// Among sites, in this share of them the duals' steps are so many times shorter, a power of two. Plain graphs gain nothing.
 pub(crate) const LP_SUPPLE_SHARE: f64 = 0.2;
 pub(crate) const LP_SUPPLENESS: f32 = 32.0;
@@ -204,42 +207,3 @@ pub(crate) const WIDE_CUT_LEAST_JUNCTIONS: usize = 50;
 pub(crate) const PLEDGE_MARGIN: f32 = 2.0;
 /// A site counts for this share of its prize at least, since the duals of its own cuts take up all that they can.
 pub(crate) const LEAST_PLEDGE: f64 = 0.05;
-
-// ---- the cut LP: zero-half cuts
-
-/// Zero-half cuts wait until the creep is below this.
-pub(crate) const ZERO_HALF_CREEP: f64 = 6e-3;
-/// One round adds at most this share of the other rows' size in such cuts.
-pub(crate) const ZERO_HALF_SHARE: f64 = 0.15;
-/// A row about one vertex is offered to them if its slack is below this.
-pub(crate) const ZERO_HALF_TIGHT_SLACK: f64 = 0.3;
-/// In a plain graph the looser ones crowd out the sums that gain (journal/stronger-halves.md).
-pub(crate) const ZERO_HALF_PLAIN_TIGHT_SLACK: f64 = 0.05;
-/// Arcs of a chain whose values differ by less are one variable.
-pub(crate) const ZERO_HALF_POOL_WIDTH: f64 = 0.01;
-/// Two odd arcs are rounded together across at most so many junctions.
-pub(crate) const EVENING_MOST_JUNCTIONS: usize = 8;
-/// The elimination is done this often, each time in another order. The second is for many threads, and for a place with drops.
-pub(crate) const ZERO_HALF_PASSES: [usize; 2] = [3, 8];
-/// An arc this close to 0 or 1 is left out of the elimination.
-pub(crate) const ZERO_HALF_NEGLIGIBLE: f32 = 0.002;
-/// A row with more slack than this is left out. Each other one counts as having a little more, to keep sums short.
-pub(crate) const ZERO_HALF_MOST_SLACK: f32 = 0.3;
-pub(crate) const ZERO_HALF_EXTRA_SLACK: f32 = 0.02;
-/// Of rows that say the same, those within this of the tightest take turns in so many cuts for each odd sum.
-pub(crate) const ZERO_HALF_TWIN_SLACK: f32 = 0.03;
-pub(crate) const ZERO_HALF_VARIANTS: usize = 2;
-/// A cut is kept if it is violated by this much.
-pub(crate) const ZERO_HALF_LEAST_VIOLATION: f64 = 0.05;
-/// Each value is misjudged by a factor of up to this, so that two eliminations differ. The second is among chains.
-pub(crate) const PARITY_NOISES: [f32; 2] = [5.0, 100.0];
-/// A smaller variable goes into the sketch, with one bit for each so much of its value.
-pub(crate) const PARITY_LEAST_ELIMINATED: f32 = 0.02;
-pub(crate) const PARITY_BIT_VALUE: f32 = 0.01;
-pub(crate) const PARITY_SKETCH_WORDS: usize = 4;
-/// A sum is dropped once it has this many variables and bits. The second is among chains.
-pub(crate) const PARITY_LONGEST_SUMS: [usize; 2] = [80, 60];
-/// A sum is wanted if its variables add up to less than this.
-pub(crate) const PARITY_MOST_VALUE: f32 = 0.9;
-/// Sums of much the same equations give much the same cut, so an equation serves in about this many.
-pub(crate) const PARITY_MOST_USES: usize = 3;

@@ -5,6 +5,7 @@
 
 mod bounds;
 mod endgame;
+mod halving;
 mod lp;
 mod mesh;
 mod presolve;
@@ -14,6 +15,7 @@ mod work;
 
 pub(crate) use bounds::*;
 pub(crate) use endgame::*;
+pub(crate) use halving::*;
 pub(crate) use lp::*;
 pub(crate) use mesh::*;
 pub(crate) use presolve::*;

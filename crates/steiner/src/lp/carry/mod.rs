@@ -27,9 +27,14 @@ const WHOLE: i32 = 1 << 20;
 /// It can hide only cuts that are violated by less than the rest.
 pub(super) const NEARLY_WHOLE: f64 = 0.9;
 
-/// With a long reach the LP would save that rest on every trunk, and stay a percent short.
+/// With a long reach the LP would save that rest on every trunk, and stay a percent short. With drops it would hide
+/// all that is left once zero-half cuts have brought the values close to a tree.
 pub(super) fn nearly_whole(chains: &Chains, creep: f64) -> f64 {
-    if chains.are_long() { (1.0 - SOURCE_CREEPS * creep).clamp(NEARLY_WHOLE, 0.999) } else { NEARLY_WHOLE }
+    if chains.are_long() || chains.has_taps() {
+        (1.0 - SOURCE_CREEPS * creep).clamp(NEARLY_WHOLE, 0.999)
+    } else {
+        NEARLY_WHOLE
+    }
 }
 
 fn units(share: f64) -> i32 {

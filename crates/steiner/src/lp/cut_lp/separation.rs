@@ -10,8 +10,8 @@ use crate::lp::row::{Kind, Row, reduced_costs, tight_at_vertices, violated_at_ve
 use crate::lp::visits::Visits;
 use crate::lp::{separate, tour, zero_half};
 use crate::tuning::{
-    CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, LEAST_CREEP, SPARE_MARGIN, SPARE_SHORTFALLS, SWEEP_LONGEST_HALVED,
-    ZERO_HALF_CREEP, ZERO_HALF_PASSES, ZERO_HALF_SHARE,
+    CREEP_MARGIN, CREEP_PEAK, CREEP_REACH, Halving, LEAST_CREEP, SPARE_MARGIN, SPARE_SHORTFALLS,
+    SWEEP_LONGEST_HALVED, ZERO_HALF_CREEP, ZERO_HALF_PASSES, ZERO_HALF_SHARE,
 };
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -140,6 +140,14 @@ impl CutLp {
         if are_due { self.zero_half_cuts_of(&self.rows, &self.values, random, effort) } else { vec![] }
     }
 
+    fn halving(&self) -> Halving {
+        match self.chains {
+            _ if self.has_taps() => Halving::STREETS,
+            Some(_) => Halving::SITES,
+            None => Halving::PLAIN,
+        }
+    }
+
     pub(super) fn zero_half_cuts_of(
         &self,
         rows: &[Row],
@@ -149,10 +157,12 @@ impl CutLp {
     ) -> Vec<Row> {
         // A row about one vertex may be tight without ever having been violated, and then it is not in the LP.
         let chains = self.chains.as_deref();
-        let mut tight = tight_at_vertices(&self.digraph, chains, values, self.feeds);
+        let halving = self.halving();
+        let mut tight = tight_at_vertices(&self.digraph, chains, values, self.feeds, halving.vertex_slack);
         let long = chains.filter(|chains| chains.long_ones().next().is_some());
-        let mut pools =
-            long.map_or_else(Pools::default, |chains| Pools::new(chains, rows.iter().chain(&tight), values));
+        let mut pools = long.map_or_else(Pools::default, |chains| {
+            Pools::new(chains, rows.iter().chain(&tight), values, halving)
+        });
         tight.append(&mut pools.steps);
         let others = rows.iter().filter(|row| matches!(row.kind, Kind::Cut(_) | Kind::Rounded(_)));
         let others = others.filter(|row| !self.is_sweeping() || row.arcs().len() < SWEEP_LONGEST_HALVED);
@@ -166,6 +176,12 @@ impl CutLp {
         let [fewest, most] = ZERO_HALF_PASSES;
         let passes =
             if self.is_place && self.has_taps() { most } else { (effort.threads() / 2).clamp(fewest, most) };
-        zero_half::violated_cuts(&rows, (values, &pools, evening), (passes, most_arcs), random, effort)
+        zero_half::violated_cuts(
+            &rows,
+            (values, &pools, evening),
+            (halving, passes, most_arcs),
+            random,
+            effort,
+        )
     }
 }

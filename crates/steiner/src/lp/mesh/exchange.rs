@@ -10,7 +10,7 @@ use crate::graph::Vertex;
 use crate::lp::digraph::Digraph;
 use crate::lp::row::{Kind, Row};
 use crate::share::lock;
-use crate::tuning::{SWEEP_LONGEST_HALVED, ZERO_HALF_MOST_SLACK, ZERO_HALF_NEGLIGIBLE};
+use crate::tuning::{Halving, SWEEP_LONGEST_HALVED, ZERO_HALF_NEGLIGIBLE};
 use std::sync::Mutex;
 
 /// The tiles' slots of padding lie this far apart, in cache lines of their own.
@@ -189,7 +189,7 @@ impl MeshLp {
         let is_of_use = |cut: &&Cut| {
             cut.slots.len() < SWEEP_LONGEST_HALVED
                 && cut.slots.iter().any(is_fractional)
-                && cut.value(&self.values) < 1.0 + ZERO_HALF_MOST_SLACK
+                && cut.value(&self.values) < 1.0 + Halving::SITES.most_slack
         };
         self.collect(effort, |tile| {
             let cuts = tile.cuts.iter().filter(is_of_use).map(|cut| cut.row(&self.mesh));
