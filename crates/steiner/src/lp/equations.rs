@@ -5,7 +5,7 @@
 //! of nearly 1, and the rest of its sum must fit in the room that is left. See `journal/slack-rows.md`.
 
 use super::parity::System;
-use super::pools::Pools;
+use super::pools::{Pools, is_high};
 use super::row::Row;
 use crate::effort::Effort;
 use crate::tuning::{Halving, ZERO_HALF_NEGLIGIBLE};
@@ -104,8 +104,4 @@ fn twins<'a>(equations: impl Iterator<Item = Equation<'a>>, slack: f32) -> Vec<S
         twins.retain(|twin| twin.weight <= most);
     }
     sets
-}
-
-pub(super) fn is_high(value: f64) -> bool {
-    value > 0.5
 }

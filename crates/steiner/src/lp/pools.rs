@@ -5,7 +5,6 @@
 
 use super::chains::Chains;
 use super::digraph::Arc;
-use super::equations::is_high;
 use super::evening::falls;
 use super::row::Row;
 use crate::tuning::{Halving, ZERO_HALF_NEGLIGIBLE};
@@ -54,4 +53,8 @@ impl Pools {
     pub fn first(&self, arc: Arc) -> Arc {
         self.firsts.get(arc as usize).copied().unwrap_or(arc)
     }
+}
+
+pub(super) fn is_high(value: f64) -> bool {
+    value > 0.5
 }

@@ -5,9 +5,9 @@
 //! Arcs at 0 or 1 drop out, so each fractional place is worked on by itself, and their gains add up.
 
 use super::digraph::Arc;
-use super::equations::{Equations, is_high};
+use super::equations::Equations;
 use super::evening::Evening;
-use super::pools::Pools;
+use super::pools::{Pools, is_high};
 use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::tuning::Halving;
