@@ -12,7 +12,7 @@ use crate::partition::{Partition, Shown};
 use crate::solver::SavedSolver;
 use crate::subtours::Pool;
 use crate::task::{self, Hint, Order, Solved};
-use crate::tuning::CATCHING_UP;
+use crate::tuning::{CATCHING_UP, LONG_ATTEMPT};
 use crate::watershed::Area;
 use crate::window::{Scene, Window};
 use rayon::prelude::*;
@@ -191,7 +191,7 @@ impl Bounding {
         let wishes = is_better.then(|| Vec::from_iter(self.open[&area].window.wishes(&solved.parents)));
         wishes.iter().flatten().for_each(|&[vertex, parent]| self.wishes[vertex as usize] = parent);
         // An attempt that began cold may have run for less. The next must still be longer.
-        let longer = solved.age.saturating_sub(own.age).max(own.age / 8);
+        let longer = solved.age.saturating_sub(own.age).max(own.age.mul_f64(LONG_ATTEMPT.1));
         (own.age, own.work) = (own.age + longer, own.work + longer.mul_f64(pace::gain(threads)));
         (own.attempts, self.has_news) = (own.attempts + 1, true);
         own.cost = if is_better { solved.cost } else { own.cost };

@@ -153,9 +153,11 @@ impl Presolver for Either {
         }
         let pool = match self.pool.take().filter(|pool| pool.current_num_threads() == threads.max(1)) {
             Some(pool) => pool,
-            None => {
-                ThreadPoolBuilder::new().num_threads(threads.max(1)).build().map_err(Failure::of_thread)?
-            }
+            None => ThreadPoolBuilder::new()
+                .thread_name(|_| "planner".into())
+                .num_threads(threads.max(1))
+                .build()
+                .map_err(Failure::of_thread)?,
         };
         let (whole, limits) = (self.instance.whole.clone(), self.instance.limits);
         let planner = match std::mem::replace(&mut self.way, Way::Undecided) {

@@ -214,12 +214,17 @@ impl Division {
         }
     }
 
-    /// Stops one move of each area, as far as they do not share prices. Returns whether any may be left.
+    /// Stops one move across each border, as far as they do not share prices. Returns whether any may be left.
     pub fn reprice(&mut self) -> bool {
         self.unstopped = distinct(self.unstopped.iter().copied().filter(|&id| self.pool.slack(id) < 0));
         self.unstopped.sort_by_cached_key(|&id| self.pool.slack(id));
-        let mut areas = FxHashSet::default();
-        let is_first = |&id: &MoveId| areas.insert(self.watershed.area(self.pool.get(id).changes[0].head));
+        let mut borders = FxHashSet::default();
+        let is_first = |&id: &MoveId| {
+            let own = self.pool.get(id);
+            let crossing = own.entries.first().unwrap_or(&own.changes[0]);
+            let from = if own.entries.is_empty() { crossing.head } else { crossing.new };
+            borders.insert([crossing.head, from].map(|end| self.watershed.area(end)))
+        };
         let firsts = Vec::from_iter(self.unstopped.iter().copied().filter(is_first));
         let stop = |&id: &MoveId| pricing::stop(&self.pool, &self.forest, id, self.margin);
         let (mut touched, mut conflicts) = (FxHashSet::default(), Vec::new());

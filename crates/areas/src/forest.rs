@@ -2,7 +2,6 @@
 
 use crate::map::{MUST, Map, NONE, Vertex};
 use rayon::prelude::*;
-use rustc_hash::FxHashSet;
 use search::{Cost, Solution};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -18,12 +17,15 @@ pub struct Forest {
     /// An exchange is its own parent.
     parents: Vec<Vertex>,
     cost: Cost,
+    /// The last walk towards an exchange that passed each vertex, and how many there have been.
+    passed: Vec<u32>,
+    walks: u32,
 }
 
 impl Forest {
     /// `None` unless the parents are a plan.
     pub fn new(map: &Map, parents: Vec<Vertex>) -> Option<Self> {
-        let forest = Self { parents, cost: 0 };
+        let forest = Self { passed: vec![0; parents.len()], parents, cost: 0, walks: 0 };
         let is_rooted = map.exchanges().iter().all(|&root| forest.parent(root) == root);
         let laid = forest.parents.par_iter().filter(|&&parent| parent != NONE).count();
         let costs = map.vertices().into_par_iter().map(|vertex| map.cost(vertex, forest.parent(vertex)));
@@ -39,8 +41,9 @@ impl Forest {
         Self::new(map, orient(map, &is_laid))
     }
 
-    pub fn solution(&self, map: &Map) -> Option<Solution> {
-        map.instance.solution_on(self.parents.par_iter().map(|&parent| parent != NONE).collect())
+    /// Whether each vertex is.
+    pub fn laid(&self) -> Vec<bool> {
+        self.parents.par_iter().map(|&parent| parent != NONE).collect()
     }
 
     pub fn cost(&self) -> Cost {
@@ -76,10 +79,13 @@ impl Forest {
             return false;
         }
         changes.iter().for_each(|change| self.parents[change.head as usize] = change.new);
-        let mut fed = FxHashSet::default();
+        if self.walks.checked_add(changes.len() as u32).is_none() {
+            (self.passed, self.walks) = (vec![0; self.parents.len()], 0);
+        }
+        let earlier = self.walks;
         let is_sound = changes.iter().all(|&Change { head, new, .. }| match new {
             NONE => self.children(map, head).next().is_none(),
-            _ => self.is_fed(head, &mut fed),
+            _ => self.is_fed(head, earlier),
         });
         if is_sound {
             self.cost -= gain as Cost;
@@ -89,16 +95,17 @@ impl Forest {
         is_sound
     }
 
-    fn is_fed(&self, mut vertex: Vertex, fed: &mut FxHashSet<Vertex>) -> bool {
-        let mut way = FxHashSet::default();
-        while !fed.contains(&vertex) && !self.is_exchange(vertex) {
-            if !self.is_laid(vertex) || !way.insert(vertex) {
-                return false;
+    /// All walks but the `earlier` have found theirs fed.
+    fn is_fed(&mut self, mut vertex: Vertex, earlier: u32) -> bool {
+        self.walks += 1;
+        while self.is_laid(vertex) && !self.is_exchange(vertex) {
+            let last = std::mem::replace(&mut self.passed[vertex as usize], self.walks);
+            if last > earlier {
+                return last < self.walks;
             }
             vertex = self.parent(vertex);
         }
-        fed.extend(way);
-        true
+        self.is_laid(vertex)
     }
 }
 

@@ -3,7 +3,7 @@
 //! With helpers, the fleet keeps each task's output and each solver outlives the planner, so bookmarks are few. With none,
 //! a stop takes all solvers along. Bookmarks then hold those too, and come as other solvers' drafts do.
 
-use crate::showing::Chore;
+use crate::chore::Chore;
 use crate::tuning::MARKED_BYTES_PER_SECOND;
 use search::{Context, DraftTimer};
 use std::time::{Duration, Instant};

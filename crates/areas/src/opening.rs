@@ -1,14 +1,13 @@
 //! From the bare map to a first plan and its areas.
 
+use crate::chore::beside;
 use crate::division::Division;
 use crate::forest::Forest;
 use crate::map::Map;
 use crate::round::Round;
-use crate::tuning::LISTEN_EVERY;
-use crate::{clustering, mending, sketch};
+use crate::{clustering, crude, sketch};
 use rayon::ThreadPool;
 use search::{Context, Failure};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use steiner::Settings;
 
 /// The best plan that is held, or else a heuristic's. `None` if the map has none.
@@ -22,15 +21,15 @@ pub fn first_plan(
     if held.is_some() {
         return Ok(held);
     }
-    let Some(crude) = beside(pool, context, || mending::serving_all(map)).flatten() else { return Ok(None) };
+    let Some(crude) = beside(pool, context, || crude::serving_all(map)).flatten() else { return Ok(None) };
     tracing::debug!(cost = crude.cost(), "crude");
-    let tasks =
-        (!context.interrupted()).then(|| beside(pool, context, || sketch::tasks(map, &crude, settings)));
-    let Some(tasks) = tasks.flatten() else { return Ok(Some(crude)) };
-    let mut round = Round::post("parts", tasks, context);
+    let parts = (!context.interrupted()).then(|| beside(pool, context, || sketch::parts(map, &crude)));
+    let Some(parts) = parts.flatten() else { return Ok(Some(crude)) };
+    let task = |members: Vec<_>| vec![sketch::task(map, &crude, &members, settings)];
+    let mut round = Round::post("parts", (parts, task), context, pool);
     while !context.interrupted() {
         round.help(context)?;
-        if let Some(outputs) = pool.install(|| round.outputs())? {
+        if let Some(outputs) = round.outputs(pool)? {
             return Ok(beside(pool, context, || sketch::first_plan(map, crude, outputs)));
         }
     }
@@ -44,22 +43,4 @@ pub fn divide(map: Map, forest: Forest, limit: impl FnOnce(usize) -> usize) -> (
     let most_sites = limit(clustering::sites(&division.map, &division.watershed).iter().sum());
     division.merge(&clustering::dense_borders(&division.map, &division.watershed, most_sites));
     (division, most_sites)
-}
-
-/// Runs long work on the pool, while this thread listens to the context.
-pub fn beside<T: Send>(
-    pool: &ThreadPool,
-    context: &dyn Context,
-    work: impl FnOnce() -> T + Send,
-) -> Option<T> {
-    let (done, result) = mpsc::channel();
-    pool.in_place_scope(|scope| {
-        scope.spawn(move |_| _ = done.send(work()));
-        loop {
-            match result.recv_timeout(LISTEN_EVERY) {
-                Err(RecvTimeoutError::Timeout) => _ = context.interrupted(),
-                ended => return ended.ok(),
-            }
-        }
-    })
 }

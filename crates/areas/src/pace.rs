@@ -4,8 +4,8 @@ use crate::partition::Shown;
 use crate::rehearsal::Terms;
 use crate::tuning::{
     AGE_PER_ATTEMPT, COST_PER_LEAST_GAP, EASY_SITES, FIRST_THREADS, KEPT_SITES_PER_THREAD, LEAST_TIME,
-    MOST_ROUNDS, MOST_WINDOW_PATIENCE, REHEARSAL_PER_SLICE, REHEARSAL_TIME, SCALING, SITES_PER_THREAD,
-    TIME_PER_SITE,
+    LONG_ATTEMPT, MOST_ROUNDS, MOST_WINDOW_PATIENCE, REHEARSAL_PER_SLICE, REHEARSAL_TIME, SCALING,
+    SITES_PER_THREAD, TIME_PER_SITE, WORK_PER_THREAD,
 };
 use crate::watershed::Area;
 use search::Cost;
@@ -32,8 +32,9 @@ pub struct Threads {
 }
 
 impl Threads {
-    fn for_area(self, wanted: f64, sites: usize) -> usize {
-        (wanted.round() as usize).min(self.here).min(sites / SITES_PER_THREAD).max(1)
+    fn for_area(self, wanted: f64, sites: usize, work: Duration) -> usize {
+        let useful = (sites / SITES_PER_THREAD).max(work.div_duration_f64(WORK_PER_THREAD) as usize);
+        (wanted.round() as usize).min(self.here).min(useful).max(1)
     }
 
     pub fn kept_sites(self) -> usize {
@@ -78,7 +79,7 @@ impl Pace {
     pub fn first(&self, areas: &[(Area, usize)], all: Threads) -> Vec<Allowance> {
         let wanted = |sites: usize| {
             let filled = guess(sites).div_duration_f64(self.slice);
-            all.for_area(filled.powf(SCALING.recip()).ceil().min(FIRST_THREADS as f64), sites)
+            all.for_area(filled.powf(SCALING.recip()).ceil().min(FIRST_THREADS as f64), sites, Duration::ZERO)
         };
         let wide: usize = areas.iter().map(|it| wanted(it.1)).filter(|&threads| threads > 1).sum();
         let allowance = |&(area, sites): &(Area, usize)| {
@@ -109,8 +110,9 @@ impl Pace {
         let mut idle = Vec::from_iter(open.iter().filter(|it| is_idle(it.0)));
         idle.sort_by(|a, b| promise(b.1).total_cmp(&promise(a.1)));
         let allowance = |&(area, own): &(Area, &Shown)| {
-            let threads = all.for_area(weight(own) * per_weight, own.sites);
-            let time = own.age.mul_f64(AGE_PER_ATTEMPT).max(LEAST_TIME / self.haste);
+            let threads = all.for_area(weight(own) * per_weight, own.sites, own.work);
+            let longest = LONG_ATTEMPT.0.max(own.age.mul_f64(LONG_ATTEMPT.1));
+            let time = own.age.mul_f64(AGE_PER_ATTEMPT).min(longest).max(LEAST_TIME / self.haste);
             let rest = free.saturating_sub(threads);
             (std::mem::replace(&mut free, rest) > 0).then_some(Allowance { area, threads, time })
         };

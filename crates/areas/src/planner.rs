@@ -2,6 +2,7 @@
 
 use crate::bookmark::{Bookmark, Nested};
 use crate::bounding::{Bounding, Wishes};
+use crate::chore::{Chore, beside};
 use crate::clustering;
 use crate::codec::damaged;
 use crate::division::Division;
@@ -12,11 +13,11 @@ use crate::partition::Partition;
 use crate::plan::{self, Proved};
 use crate::rehearsal::{self, Rehearsal};
 use crate::round::Round;
-use crate::showing::{Chore, Showing};
+use crate::showing::Showing;
 use crate::tuning::{
-    ADOPTED_VERTICES, AREAS_PER_STRAGGLER, COST_PER_FIRST_TEMPTATION, COST_PER_LOSS, JOINT_REHEARSALS,
-    LEAST_SAVED_AGE, LOSS_PER_OWN_GAP, LOSS_PER_TEMPTATION, MOST_WINDOW_THREADS, NAP, OWN_GAPS_PER_LOSS,
-    REHEARSALS_BEFORE_MERGES,
+    ADOPTED_VERTICES, AREAS_PER_STRAGGLER, COST_PER_FIRST_TEMPTATION, COST_PER_LAST_GAP, COST_PER_LOSS,
+    COST_PER_NEAR_GAP, JOINT_REHEARSALS, LEAST_SAVED_AGE, LOSS_PER_OWN_GAP, LOSS_PER_TEMPTATION,
+    MOST_WINDOW_THREADS, NAP, OWN_GAPS_PER_LOSS, REHEARSALS_BEFORE_MERGES,
 };
 use crate::{opening, regret};
 use rayon::ThreadPool;
@@ -71,13 +72,14 @@ impl Planner {
         pool: &ThreadPool,
         limits: Limits,
     ) -> Result<Option<Self>, Failure> {
-        let showing = Showing::new(instance.clone());
+        let mut showing = Showing::new(instance.clone());
         let (born, settings, all) = (Instant::now(), settings(&instance), threads(context, pool).all);
         let map = Map::new(instance);
         let Some(forest) = opening::first_plan(&map, settings, context, pool)? else { return Ok(None) };
         tracing::debug!(cost = forest.cost(), at = ?born.elapsed(), "first plan");
+        showing.offer(&forest, true, pool);
         let limit = |sites| limits.most_sites.unwrap_or_else(|| clustering::most_sites(sites, all));
-        let divided = opening::beside(pool, context, || opening::divide(map, forest, limit));
+        let divided = beside(pool, context, || opening::divide(map, forest, limit));
         let Some((division, most_sites)) = divided else { return Ok(None) };
         let mut sites = clustering::sites(&division.map, &division.watershed);
         sites.retain(|&count| count > 0);
@@ -136,6 +138,9 @@ impl Planner {
         self.pause_attempts(false);
         let (began, mut step) = (Instant::now(), self.advance(context, pool));
         self.marking.add(began.elapsed());
+        // It may never run again.
+        let waits = context.wants_pause() || context.best().is_none();
+        self.showing.pass_on(waits, context)?;
         if matches!(step, Ok(Some(Slice::Paused))) && self.is_mark_due(context) {
             step = self.mark(context, pool);
         }
@@ -167,8 +172,9 @@ impl Planner {
             return self.conclude().map(|plan| Some(Slice::Done(Presolved::Plan(plan))));
         } else {
             self.show(false, context, pool)?;
-            if self.is_review_due(threads) {
-                pool.install(|| self.review());
+            let is_near = self.is_near(context);
+            if self.is_review_due(threads, is_near) {
+                pool.install(|| self.review(is_near));
             } else if !self.take_one_in_hand(threads)? {
                 std::thread::sleep(NAP);
             }
@@ -223,41 +229,54 @@ impl Planner {
     }
 
     fn show(&mut self, at_once: bool, context: &mut dyn Context, pool: &ThreadPool) -> Result<(), Failure> {
-        self.showing.offer(&self.division, at_once, context);
-        let Some(bounding @ Bounding { partition, .. }) = &self.bounding else { return Ok(()) };
-        if self.showing.raise_bound(partition, at_once, context, pool)? {
+        self.showing.pass_on(at_once, context)?;
+        self.showing.offer(&self.division.forest, at_once, pool);
+        if let Some(bounding @ Bounding { partition, .. }) = &self.bounding
+            && self.showing.raise_bound(partition, at_once, pool)
+        {
             let (cost, own_gaps, untried) =
                 (self.division.forest.cost(), partition.own_gaps(), bounding.untried());
             let open = partition.areas().filter(|it| it.1.is_open()).count();
             tracing::debug!(cost, bound = self.showing.bound(), own_gaps, untried, open, at = ?self.born.elapsed(), "bounded");
         }
-        Ok(())
+        self.showing.pass_on(at_once, context)
+    }
+
+    /// Whether only a proof is left to gain: the areas are nearly closed, or the gap is small and the job asks for none.
+    fn is_near(&self, context: &dyn Context) -> bool {
+        let Some(Bounding { partition, .. }) = &self.bounding else { return false };
+        let cost = self.division.forest.cost();
+        let asks_for_proof = context.best().is_some_and(|best| context.cutoff() >= best.cost);
+        partition.own_gaps() < partition.bound() / COST_PER_LAST_GAP
+            || asks_for_proof && cost.saturating_sub(self.showing.bound()) <= cost / COST_PER_NEAR_GAP
     }
 
     /// Borders are rehearsed once nearly all their areas have a plan of their own.
-    fn is_review_due(&self, threads: Threads) -> bool {
+    fn is_review_due(&self, threads: Threads, is_near: bool) -> bool {
         self.bounding.as_ref().is_some_and(|bounding| {
             let stragglers = (bounding.partition.areas().count() / AREAS_PER_STRAGGLER).min(threads.all / 2);
-            bounding.is_closed() || bounding.untried() <= stragglers && self.reviewing.is_due(false)
+            bounding.is_closed()
+                || (is_near || bounding.untried() <= stragglers) && self.reviewing.is_due(false)
         })
     }
 
     /// Begins a rehearsal, if the borders lose enough beside the areas' own gaps.
-    fn review(&mut self) {
+    fn review(&mut self, is_near: bool) {
         let Some(bounding @ Bounding { partition, wishes, .. }) = &self.bounding else { return };
         self.division.shelved.clear();
         let regrets = self.reviewing.run(|| regret::all(&self.division, partition, wishes));
         let least =
             (partition.own_gaps() / OWN_GAPS_PER_LOSS).min(self.division.forest.cost() / COST_PER_LOSS);
-        let (_, loss) = regret::pins(partition, &regrets);
+        let (least, (_, loss)) =
+            (if is_near { 0 } else { least }, regret::pins(partition, &regrets, is_near));
         self.loss = loss;
         if loss > least || bounding.is_closed() {
             let all: Cost = regrets.iter().map(|it| it.loss).sum();
-            tracing::debug!(loss, all, least, at = ?self.born.elapsed(), "reviewed");
+            tracing::debug!(loss, all, least, is_near, at = ?self.born.elapsed(), "reviewed");
             self.division.grant(regrets.into_iter().map(|it| it.changes).filter(|it| !it.is_empty()));
             let [of_least, of_loss, of_cost] = LOSS_PER_TEMPTATION;
             let rough = (loss / of_loss).min(self.division.forest.cost() / of_cost);
-            self.rehearse(rough.max(least / of_least));
+            self.rehearse(if is_near { 1 } else { rough.max(least / of_least) });
         }
     }
 
@@ -276,19 +295,21 @@ impl Planner {
         let Some((rehearsal, windows)) = &mut self.rehearsal else { return GO_ON };
         if let Some(round) = windows {
             round.help(context)?;
-            if let Some(outputs) = pool.install(|| round.outputs())? {
+            if let Some(outputs) = round.outputs(pool)? {
                 let may_merge = self.pace.rehearsals >= REHEARSALS_BEFORE_MERGES;
                 pool.install(|| rehearsal.learn(&mut self.division, outputs, may_merge));
                 *windows = None;
             }
         } else if !pool.install(|| self.division.reprice()) {
-            let tasks = pool.install(|| rehearsal.tasks(&mut self.division, settings(&self.instance)));
-            if tasks.is_empty() {
+            let wishes = pool.install(|| rehearsal.wishes(&mut self.division));
+            if wishes.is_empty() {
                 return self.end_rehearsal(context, pool);
             }
-            *windows = Some(Round::post("windows", tasks, context));
+            let (division, settings) = (&self.division, settings(&self.instance));
+            let tasks = |wish| rehearsal.tasks(division, wish, settings);
+            *windows = Some(Round::post("windows", (wishes, tasks), context, pool));
             // The first rehearsal gains little on a plan that the areas are about to replace.
-            if self.pace.rehearsals > 0 || context.best().is_none() {
+            if self.pace.rehearsals > 0 {
                 self.show(false, context, pool)?;
             }
         }
@@ -298,12 +319,13 @@ impl Planner {
     /// The areas follow the new borders and prices, wherever that is worth their work so far.
     fn end_rehearsal(&mut self, context: &mut dyn Context, pool: &ThreadPool) -> Step {
         (self.rehearsal, self.pace.rehearsals) = (None, self.pace.rehearsals + 1);
+        let is_near = self.is_near(context);
         let Self { division, bounding, showing, instance, .. } = self;
         let count = pool.install(|| match bounding {
             Some(bounding) => {
                 let Bounding { partition, wishes, .. } = &*bounding;
                 showing.keep(partition);
-                let (pinned, _) = regret::pins(partition, &regret::all(division, partition, wishes));
+                let (pinned, _) = regret::pins(partition, &regret::all(division, partition, wishes), is_near);
                 bounding.redraw(division, &pinned)
             }
             None => bounding.insert(Bounding::first(division, settings(instance))).untried(),
@@ -348,7 +370,7 @@ impl Planner {
     fn conclude(&mut self) -> Result<Vec<u8>, Failure> {
         let Bounding { partition, certificates, .. } = self.bounding.take().ok_or_else(damaged)?;
         debug_assert_eq!(partition.bound(), self.division.forest.cost());
-        let solution = self.division.forest.solution(&self.division.map).ok_or_else(damaged)?;
+        let solution = self.instance.solution_on(self.division.forest.laid()).ok_or_else(damaged)?;
         let division = partition.renumbered();
         let records = match settings(&self.instance).assurance {
             Assurance::Certify => {

@@ -6,7 +6,7 @@ use crate::map::Vertex;
 use crate::moves;
 use crate::partition::{Partition, Shown};
 use crate::subtours::{self, Move, Pool, distinct};
-use crate::tuning::{COST_PER_LAST_GAP, COST_PER_STAKE, LOSS_PER_FELLOW};
+use crate::tuning::{COST_PER_STAKE, LOSS_PER_FELLOW, WORK_PER_FELLOW};
 use crate::watershed::{Area, Borders};
 use rayon::prelude::*;
 use search::Cost;
@@ -21,7 +21,7 @@ pub struct Regret {
 
 /// `wishes` has each vertex's parent in the best plan of its area.
 pub fn all(division: &Division, partition: &Partition, wishes: &[Vertex]) -> Vec<Regret> {
-    let Division { map, forest, pool, shelved, .. } = division;
+    let Division { map, forest, watershed, pool, shelved, .. } = division;
     let prices = Pool::of(partition.division.subtours.iter().cloned());
     let areas = |vertices: &mut dyn Iterator<Item = Vertex>| distinct(vertices.map(|at| partition.area(at)));
     let of_move = |changes: Vec<Change>| {
@@ -37,7 +37,10 @@ pub fn all(division: &Division, partition: &Partition, wishes: &[Vertex]) -> Vec
             pool.subtours_at(heads()).into_iter().map(|id| pool.subtour(id)).filter(|it| it.price > 0);
         let priced = charged.chain(newer).filter(|it| own.term(it) != 0).flat_map(|it| &it.inside).copied();
         let orphans = heads().flat_map(|head| forest.children(map, head));
-        let areas = areas(&mut own.vertices().chain(orphans).chain(priced));
+        let vertices = Vec::from_iter(own.vertices().chain(orphans).chain(priced));
+        // A vertex cannot go over to an area that is pinned.
+        let homes = vertices.iter().map(|&at| map.exchanges()[watershed.home(at) as usize]);
+        let areas = areas(&mut vertices.iter().copied().chain(homes));
         Some(Regret { changes: own.changes, loss: slack.unsigned_abs(), areas })
     };
     let mut unmet = vec![Vec::new(); partition.shown.len()];
@@ -65,16 +68,15 @@ fn stake(gap: Cost, cost: Cost) -> Cost {
 }
 
 /// Whether each area should stay as it is, and the loss that goes if the others are cut out again.
-pub fn pins(partition: &Partition, regrets: &[Regret]) -> (Vec<bool>, Cost) {
+pub fn pins(partition: &Partition, regrets: &[Regret], is_near: bool) -> (Vec<bool>, Cost) {
     let open = partition.areas().filter(|(_, own)| own.gap() > 0);
     let work: f64 = open.map(|(_, own)| own.work.as_secs_f64()).sum();
     // The time that an area would take again could narrow the others' gaps by about so much a second.
     let rate = partition.own_gaps() as f64 / work.max(f64::MIN_POSITIVE);
-    let is_near = partition.own_gaps() < partition.bound() / COST_PER_LAST_GAP;
     let stake = |own: &Option<Shown>| match own {
         Some(own) if own.attempts == 0 => Cost::MAX,
-        // While its plan is far from settled, more losses are yet to show.
-        Some(own) if is_near && own.gap() < own.cost / COST_PER_STAKE => 1,
+        // A proof has to pay for that start anyway, and all work until then is lost.
+        Some(_) if is_near => 1,
         Some(own) => stake(own.gap().max((rate * own.work.as_secs_f64()) as Cost), own.cost),
         None => 0,
     };
@@ -94,6 +96,14 @@ pub fn pins(partition: &Partition, regrets: &[Regret]) -> (Vec<bool>, Cost) {
         }
     };
     // New prices seldom stop at one border, so the cheapest of the others go along.
+    if is_near {
+        let tried = || partition.areas().filter(|(_, own)| own.attempts > 0);
+        let longest =
+            tried().filter(|it| !pinned[it.0 as usize]).map(|it| it.1.work).max().unwrap_or_default();
+        let quick = tried().filter(|(_, own)| !own.is_open() && own.work * WORK_PER_FELLOW <= longest);
+        quick.for_each(|(area, _)| pinned[area as usize] = false);
+        return (pinned, loss);
+    }
     let mut others = Vec::from_iter((0..stakes.len()).filter(|&area| pinned[area]));
     others.sort_by_key(|&area| stakes[area]);
     let mut spare = loss / LOSS_PER_FELLOW;

@@ -7,6 +7,7 @@ use crate::forest::{self, Change};
 use crate::map::Vertex;
 use crate::moves;
 use crate::round::Outputs;
+use crate::subproblem::Subproblem;
 use crate::subtours::distinct;
 use crate::task::{self, Hint, Order, Solved};
 use crate::tuning::{
@@ -18,6 +19,7 @@ use crate::window::Window;
 use rayon::prelude::*;
 use search::Cost;
 use search::tasks::{Block, Task};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
@@ -56,7 +58,8 @@ pub struct Note {
     conflict: Option<Conflict>,
 }
 
-struct Wish {
+/// For windows round some vertices.
+pub struct Wish {
     area: Option<Area>,
     seeds: Vec<Vertex>,
     reach: Reach,
@@ -92,9 +95,9 @@ impl Rehearsal {
         self.was_wide && self.is_quiet() || self.temptations.len() >= rounds
     }
 
-    /// The next round's tasks. There are none once no window has anything left to find.
+    /// The next round's, the largest first. There are none once no window has anything left to find.
     /// When it is over they are only for conflicts, which a bookmark would lose, and a whole round find again.
-    pub fn tasks(&mut self, division: &mut Division, settings: Settings) -> Vec<(Task, Note)> {
+    pub fn wishes(&mut self, division: &mut Division) -> Vec<Wish> {
         let mut wishes = if std::mem::take(&mut self.is_joint) {
             let seeds = by_area(division, distinct(division.stirred.iter().copied()));
             seeds.into_values().map(|seeds| Wish::new(None, seeds, JOINT)).collect()
@@ -107,21 +110,26 @@ impl Rehearsal {
         let joint =
             |it: Conflict| Wish { area: None, seeds: it.vertices.clone(), reach: JOINT, conflict: Some(it) };
         wishes.extend(division.conflicts.drain(..).map(joint));
-        let (division, settings) = (&*division, settings.with_assurance(Assurance::Plain));
+        wishes.sort_by_key(|wish| Reverse(wish.seeds.len()));
+        wishes
+    }
+
+    pub fn tasks(&self, division: &Division, wish: Wish, settings: Settings) -> Vec<(Task, Note)> {
+        let (Wish { area, seeds, reach, mut conflict }, settings) =
+            (wish, settings.with_assurance(Assurance::Plain));
         // While much is to be gained, any window soon finds enough, and a round waits for the slowest.
         let is_rough = self.temptations.last().is_some_and(|&it| it > division.forest.cost() / COST_PER_LOSS);
         let patience = if is_rough { 1 } else { self.terms.patience };
-        let tasks = |Wish { area, seeds, reach, mut conflict }| {
-            let windows = division.scene(area).around(&seeds, reach, conflict.is_none());
-            windows.into_iter().map(move |(subproblem, window)| {
-                let time_limit = (WINDOW_TIME.0 + WINDOW_TIME.1 * subproblem.site_count() as u32) * patience;
-                let order = Order { settings, attempt: patience };
-                let hint = Hint { start: window.start.clone(), time_limit, ..Hint::default() };
-                let note = Note { window, is_relaxed: area.is_some(), conflict: conflict.take() };
-                (task::task(Block::new(encode(&subproblem)), &order, &hint).lasting(time_limit), note)
-            })
+        let task = |(subproblem, window): (Subproblem, Window)| {
+            let time_limit = (WINDOW_TIME.0 + WINDOW_TIME.1 * subproblem.site_count() as u32) * patience;
+            let order = Order { settings, attempt: patience };
+            let hint = Hint { start: window.start.clone(), time_limit, ..Hint::default() };
+            (task::task(Block::new(encode(&subproblem)), &order, &hint).lasting(time_limit), window)
         };
-        wishes.into_par_iter().with_max_len(1).flat_map_iter(tasks).collect()
+        let windows = division.scene(area).around(&seeds, reach, conflict.is_none());
+        let note =
+            |(task, window)| (task, Note { window, is_relaxed: area.is_some(), conflict: conflict.take() });
+        windows.into_par_iter().map(task).collect::<Vec<_>>().into_iter().map(note).collect()
     }
 
     /// An area gets narrow windows round its latest changes until those find nothing, and then wide ones round all.

@@ -1,44 +1,69 @@
 //! Subproblems that are solved side by side, on this machine's threads or the fleet's.
 
+use crate::chore::beside;
 use crate::codec::decode;
 use crate::task::{Solved, run_task};
+use rayon::ThreadPool;
 use rayon::prelude::*;
 use search::tasks::{Batch, Task};
 use search::{Context, Failure};
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// Each task has a note of what it is about.
 pub struct Round<Note> {
-    batch: Batch,
-    notes: Vec<Note>,
+    /// In the order of the requests.
+    batches: Vec<(Batch, Vec<Note>)>,
+    /// All after so many have their outputs.
+    open: usize,
     kind: &'static str,
-    pub posted: Instant,
+    posted: Instant,
 }
 
 /// `None` in place of a solution means that the subproblem was refused.
 pub type Outputs<Note> = Vec<(Note, Option<Solved>)>;
 
 impl<Note: Send> Round<Note> {
-    pub fn post(kind: &'static str, mut tasks: Vec<(Task, Note)>, context: &dyn Context) -> Self {
-        tasks.sort_by_key(|(task, _)| Reverse(task.guess()));
-        let (tasks, notes) = tasks.into_iter().unzip();
-        Self { batch: context.board().post(tasks), notes, kind, posted: Instant::now() }
+    /// Each request's tasks are posted as soon as they are cut out, from the first on, so that others need not wait for all.
+    pub fn post<Request: Send>(
+        kind: &'static str,
+        (requests, tasks): (Vec<Request>, impl Fn(Request) -> Vec<(Task, Note)> + Sync),
+        context: &dyn Context,
+        pool: &ThreadPool,
+    ) -> Self {
+        let (board, posted) = (context.board(), Instant::now());
+        let post = |(place, request)| {
+            let (tasks, notes) = tasks(request).into_iter().unzip();
+            (place, (board.post(tasks), notes))
+        };
+        let all = || requests.into_iter().enumerate().par_bridge().map(post).collect::<BTreeMap<_, _>>();
+        let batches = Vec::from_iter(beside(pool, context, all).unwrap_or_default().into_values());
+        Self { open: batches.len(), batches, kind, posted }
     }
 
     /// Runs one task that has no output yet, if there is any.
     pub fn help(&mut self, context: &dyn Context) -> Result<(), Failure> {
-        self.batch.advance(run_task, &|| context.interrupted()).map(drop)
+        let Some(batch) = self.last_open() else { return Ok(()) };
+        batch.advance(run_task, &|| context.interrupted()).map(drop)
+    }
+
+    fn last_open(&mut self) -> Option<&mut Batch> {
+        let last = self.batches[..self.open].iter_mut().rposition(|(batch, _)| batch.outputs().is_none());
+        self.open = last.map_or(0, |last| last + 1);
+        last.map(|last| &mut self.batches[last].0)
     }
 
     /// Once every task has one.
-    pub fn outputs(&mut self) -> Result<Option<Outputs<Note>>, Failure> {
-        let Some(outputs) = self.batch.outputs() else { return Ok(None) };
-        let notes = std::mem::take(&mut self.notes).into_par_iter();
-        let outputs: Outputs<Note> = notes
-            .zip(outputs)
-            .map(|(note, output)| Ok((note, decode(&output)?)))
-            .collect::<Result<_, _>>()?;
+    pub fn outputs(&mut self, pool: &ThreadPool) -> Result<Option<Outputs<Note>>, Failure> {
+        if self.last_open().is_some() {
+            return Ok(None);
+        }
+        let of_batch = |(mut batch, notes): (Batch, Vec<Note>)| {
+            notes.into_iter().zip(batch.outputs().unwrap_or_default())
+        };
+        let outputs = Vec::from_iter(self.batches.drain(..).flat_map(of_batch)).into_par_iter();
+        let decoded = outputs.map(|(note, output)| Ok((note, decode(&output)?)));
+        let outputs: Outputs<Note> = pool.install(|| decoded.collect::<Result<_, Failure>>())?;
         // These lines of the log add up to the work, and to the critical path.
         let solved = || outputs.iter().filter_map(|(_, solved)| solved.as_ref());
         tracing::debug!(

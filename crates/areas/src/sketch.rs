@@ -8,20 +8,22 @@ use crate::task::{self, Hint, Order};
 use crate::tuning::SKETCH_TIME_PER_SITE;
 use crate::watershed::Watershed;
 use crate::window::{Scene, Window};
-use rayon::prelude::*;
 use search::tasks::{Block, Task};
+use std::cmp::Reverse;
 use steiner::{Assurance, Settings};
 
-/// One for each exchange's tree.
-pub fn tasks(map: &Map, crude: &Forest, settings: Settings) -> Vec<(Task, Window)> {
-    let parts = Watershed::new(map, crude, (0..map.exchanges().len() as u32).collect()).members();
+/// One for each exchange's tree, the largest first.
+pub fn parts(map: &Map, crude: &Forest) -> Vec<Vec<Vertex>> {
+    let mut parts = Watershed::new(map, crude, (0..map.exchanges().len() as u32).collect()).members();
+    parts.sort_by_key(|members| Reverse(members.len()));
+    parts
+}
+
+pub fn task(map: &Map, crude: &Forest, members: &[Vertex], settings: Settings) -> (Task, Window) {
     let order = Order { settings: settings.with_assurance(Assurance::Plain), attempt: 0 };
-    let task = |members: Vec<Vertex>| {
-        let (part, window) = Scene { map, forest: crude, relaxed: None }.whole(&members);
-        let task = task::task(Block::new(encode(&part)), &order, &Hint::default());
-        (task.lasting(SKETCH_TIME_PER_SITE * part.site_count() as u32), window)
-    };
-    parts.into_par_iter().with_max_len(1).map(task).collect()
+    let (part, window) = Scene { map, forest: crude, relaxed: None }.whole(members);
+    let task = task::task(Block::new(encode(&part)), &order, &Hint::default());
+    (task.lasting(SKETCH_TIME_PER_SITE * part.site_count() as u32), window)
 }
 
 pub fn first_plan(map: &Map, crude: Forest, outputs: Outputs<Window>) -> Forest {

@@ -40,6 +40,10 @@ pub const SITES_PER_THREAD: usize = 3000;
 /// A further attempt lasts this part of all before it. With no paused solver at hand it gets so many times their time too.
 pub const AGE_PER_ATTEMPT: f64 = 0.4;
 pub const CATCHING_UP: f64 = 1.5;
+/// But threads pass to another area only between attempts. So it ends after this time, or that part if it is longer.
+pub const LONG_ATTEMPT: (Duration, f64) = (Duration::from_secs(5), 0.1);
+/// A small area that stays open may have another thread for so much work.
+pub const WORK_PER_THREAD: Duration = Duration::from_secs(4);
 /// An area's claim on threads is as if its gap were at least this part of its cost.
 pub const COST_PER_LEAST_GAP: Cost = 50_000;
 /// Paused solvers take about 6 kB a site, and a small one counts as having so many.
@@ -52,6 +56,10 @@ pub const LEAST_KEPT_SITES: usize = 5000;
 pub const COST_PER_STAKE: Cost = 5000;
 /// Once the areas' own gaps are under this part of the cost, only a proof is left to gain, and any loss will do.
 pub const COST_PER_LAST_GAP: Cost = 50_000;
+/// So it is for a job that asks for no gap, once the whole gap is under this part.
+pub const COST_PER_NEAR_GAP: Cost = 10_000;
+/// An area with no loss then begins again only if it is closed, and one with a loss has taken so many times its work.
+pub const WORK_PER_FELLOW: u32 = 8;
 /// Borders are rehearsed for a loss of this part of the areas' own gaps, or of the whole cost.
 pub const OWN_GAPS_PER_LOSS: Cost = 4;
 pub const COST_PER_LOSS: Cost = 20_000;

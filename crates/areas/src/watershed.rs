@@ -45,6 +45,11 @@ impl Watershed {
         self.areas[self.homes[vertex as usize] as usize]
     }
 
+    /// The number of its exchange.
+    pub fn home(&self, vertex: Vertex) -> u32 {
+        self.homes[vertex as usize]
+    }
+
     /// An idle vertex's next on its shortest way to a laid one.
     pub fn towards_plan(&self, map: &Map, vertex: Vertex) -> Vertex {
         self.voronoi.towards_anchor(map, vertex)
@@ -75,11 +80,13 @@ impl Watershed {
     /// Follows changes that the forest has made. Returns the vertices that now have another exchange.
     pub fn follow(&mut self, map: &Map, forest: &Forest, changes: &[Change]) -> Vec<Vertex> {
         let (mut tops, mut moved, mut shaken) = (FxHashMap::default(), Vec::new(), Vec::new());
+        let home = |vertex: Vertex| self.homes[vertex as usize];
+        let crosses = changes.iter().any(|it| it.new != NONE && home(it.new) != home(it.head));
         for change in changes {
             if change.old == NONE || change.new == NONE {
                 shaken.push(change.head);
             }
-            if change.new != NONE {
+            if crosses && change.new != NONE {
                 let (home, mut due) = (self.home_of_top(forest, change.head, &mut tops), vec![change.head]);
                 while let Some(vertex) = due.pop() {
                     if std::mem::replace(&mut self.homes[vertex as usize], home) != home {

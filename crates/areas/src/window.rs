@@ -163,8 +163,9 @@ impl Scene<'_> {
         vertices.retain(|&vertex| !forest.is_exchange(vertex));
         let numbers: FxHashMap<Vertex, Vertex> = vertices.iter().copied().zip(1..).collect();
         let (mut subproblem, mut feeders, mut start) = (Subproblem::default(), Vec::new(), Vec::new());
+        let free = Vec::from_iter(vertices.iter().map(|&vertex| is_free(vertex)));
         for (number, &vertex) in (1..).zip(&vertices) {
-            let (parent, is_free) = (forest.parent(vertex), is_free(vertex));
+            let (parent, is_free) = (forest.parent(vertex), free[number as usize - 1]);
             let subtours = Vec::from_iter(relaxed.into_iter().flat_map(|(.., pool)| pool.priced_at(vertex)));
             let mut feed: Option<(Cost, bool, Vertex)> = None;
             for next in map.neighbours(vertex).iter().filter(|next| is_free || next.vertex == parent) {
@@ -172,7 +173,8 @@ impl Scene<'_> {
                 let cost = next.cost + charges.map(|subtour| subtour.price).sum::<Cost>();
                 if let Some(&other) = numbers.get(&next.vertex) {
                     let ends = [number.min(other), number.max(other)];
-                    subproblem.edges.extend((other != number).then_some((ends, cost)));
+                    let is_new = other > number || other < number && !free[other as usize - 1];
+                    subproblem.edges.extend(is_new.then_some((ends, cost)));
                 } else if forest.is_exchange(next.vertex)
                     || !self.has(next.vertex) && !map.is_group(next.vertex)
                 {
