@@ -244,10 +244,10 @@ impl Planner {
 
     /// Whether only a proof is left to gain: the areas are nearly closed, or the gap is small and the job asks for none.
     fn is_near(&self, context: &dyn Context) -> bool {
-        let Some(Bounding { partition, .. }) = &self.bounding else { return false };
+        let Some(bounding @ Bounding { partition, .. }) = &self.bounding else { return false };
         let cost = self.division.forest.cost();
         let asks_for_proof = context.best().is_some_and(|best| context.cutoff() >= best.cost);
-        partition.own_gaps() < partition.bound() / COST_PER_LAST_GAP
+        bounding.untried() == 0 && partition.own_gaps() < partition.bound() / COST_PER_LAST_GAP
             || asks_for_proof && cost.saturating_sub(self.showing.bound()) <= cost / COST_PER_NEAR_GAP
     }
 
