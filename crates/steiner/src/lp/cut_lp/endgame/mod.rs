@@ -11,6 +11,7 @@ mod paused;
 mod paused_tips;
 mod plan;
 mod polish;
+mod product;
 mod quota;
 mod screening;
 mod small;

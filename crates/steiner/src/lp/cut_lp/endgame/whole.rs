@@ -256,13 +256,8 @@ impl Whole {
         let Some(mut pair) = idle.iter().find_map(pair) else { return };
         pair.sort_by_key(|&index| searches[index].core.len());
         let [small, large] = pair;
-        let Search { core, cases, .. } = searches.remove(small);
-        let large = &mut searches[large - usize::from(small < large)];
-        tracing::trace!(small = core.len(), large = large.core.len(), "merged");
-        large.core.extend(core);
-        large.core.sort();
-        large.core.dedup();
-        relaxation.rows.extend(cases.remains(&relaxation.digraph));
-        (large.idle_visits, *merges) = (0, *merges + 1);
+        searches[large] = searches[large].times(&searches[small], &relaxation.aim);
+        searches.remove(small);
+        *merges += 1;
     }
 }
