@@ -9,7 +9,7 @@ use super::problem::Scaled;
 use std::ops::{Index, IndexMut};
 
 /// Each level may hold a copy of every reduced cost.
-pub(super) const MOST_DEPTH: u8 = 16;
+pub(super) const MOST_DEPTH: u8 = 48;
 
 /// The reduced cost of an arc that no side leaves open. No tree has it, so any would do.
 const OUT_OF_REACH: Scaled = 1 << 100;

@@ -2,7 +2,7 @@
 //!
 //! Each leaf has rows and duals of its own, in place of those that the whole has there. The bound gains what the worst
 //! leaf gains, and each arc keeps the least that a leaf leaves of it. So each search is an inequality that every
-//! tree obeys, and the gains of several add up.
+//! tree obeys, and the gains of several add up. So a leaf of one can take another as a *lemma*, beside its own rows.
 
 use super::digraph::{Arc, Digraph};
 use super::row::Row;
@@ -29,6 +29,38 @@ impl<Leaf> Case<Leaf> {
         match self {
             Self::Leaf(leaf) => vec![leaf],
             Self::Split(_, sides) => sides.iter_mut().flat_map(Self::leaves_mut).collect(),
+        }
+    }
+
+    /// What is left of it after some decisions.
+    pub fn after(&self, path: &Decisions) -> Case<&Leaf> {
+        match self {
+            Self::Leaf(leaf) => Case::Leaf(leaf),
+            Self::Split(vertex, sides) => match path.iter().find(|step| step.0 == *vertex) {
+                Some(&(_, included)) => sides[usize::from(included)].after(path),
+                None => Case::Split(*vertex, sides.each_ref().map(|side| side.after(path)).into()),
+            },
+        }
+    }
+
+    /// Puts a search in the place of each leaf. It is told the decisions, as in [`Self::map`].
+    pub fn graft<T>(
+        self,
+        path: &mut Decisions,
+        make: &mut impl FnMut(Leaf, &Decisions) -> Case<T>,
+    ) -> Case<T> {
+        match self {
+            Self::Leaf(leaf) => make(leaf, path),
+            Self::Split(vertex, sides) => {
+                let [without, with] = *sides;
+                let side = |(side, included): (Self, bool)| {
+                    path.push((vertex, included));
+                    let side = side.graft(path, make);
+                    path.pop();
+                    side
+                };
+                Case::Split(vertex, [(without, false), (with, true)].map(side).into())
+            }
         }
     }
 
@@ -81,6 +113,22 @@ impl Cases {
         values.iter().filter_map(more).sum()
     }
 
+    /// As the checker counts it, at most.
+    pub fn depth(&self) -> usize {
+        let depths = self.search.map(&mut vec![], &mut |leaf, path| path.len() + leaf.depth_of_lemmas());
+        depths.leaves().into_iter().copied().max().unwrap_or(0)
+    }
+
+    /// Those of its leaves and of theirs, each once and after all that it rests on.
+    pub fn gather_lemmas<'a>(&'a self, known: &mut Vec<&'a Lemma>) {
+        for lemma in self.search.leaves().into_iter().flat_map(|leaf| &leaf.lemmas) {
+            if !known.contains(&lemma) {
+                lemma.cases.gather_lemmas(known);
+                known.push(lemma);
+            }
+        }
+    }
+
     /// Of all its leaves.
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         self.search.leaves().into_iter().flat_map(|leaf| &leaf.rows)
@@ -116,6 +164,33 @@ pub(super) struct Leaf {
     pub rows: Vec<Row>,
     /// The arcs that its decisions rule out.
     pub dead: Vec<Arc>,
+    pub lemmas: Vec<Lemma>,
+}
+
+impl Leaf {
+    pub fn depth_of_lemmas(&self) -> usize {
+        self.lemmas.iter().map(|lemma| lemma.depth).max().unwrap_or(0)
+    }
+}
+
+/// A search that no longer changes. Its arcs are among those of the search whose leaves have it.
+#[derive(Clone)]
+pub(super) struct Lemma {
+    pub number: usize,
+    pub cases: std::sync::Arc<Cases>,
+    depth: usize,
+}
+
+impl Lemma {
+    pub fn new(number: usize, cases: std::sync::Arc<Cases>) -> Self {
+        Self { number, depth: cases.depth(), cases }
+    }
+}
+
+impl PartialEq for Lemma {
+    fn eq(&self, other: &Self) -> bool {
+        self.number == other.number
+    }
 }
 
 #[test]
@@ -130,9 +205,10 @@ fn a_search_that_is_given_up_leaves_only_the_rows_that_need_no_decision() {
         sum.parts = Some([cut(2), part].into());
         sum
     };
-    let without = Leaf { rows: vec![Row::new(Kind::Cut(2), [4], [])], dead: vec![0, 2] };
+    let without = Leaf { rows: vec![Row::new(Kind::Cut(2), [4], [])], dead: vec![0, 2], lemmas: vec![] };
     let rows = vec![cut(1), cut(2), sum(1, cut(2)), sum(2, cut(1)), sum(3, sum(2, cut(1)))];
-    let search = Case::Split(1, [without, Leaf { rows, dead: vec![] }].map(Case::Leaf).into());
+    let search =
+        Case::Split(1, [without, Leaf { rows, dead: vec![], lemmas: vec![] }].map(Case::Leaf).into());
     let remains = Cases { arcs: vec![], charges: vec![], search }.remains(&whole);
     assert_eq!(Vec::from_iter(remains.iter().map(|row| row.kind)), [Kind::Cut(2), Kind::Rounded(1)]);
     assert_eq!(remains[0].arcs().len(), 2);

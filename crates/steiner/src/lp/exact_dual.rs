@@ -9,6 +9,7 @@ use crate::bound::Direction;
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::tuning::LP_RULING_OUT_CROSSINGS;
+use rustc_hash::FxHashMap;
 use search::Cost;
 
 /// Every tree of live arcs costs at least `scaled_bound` plus the `reduced` costs of its arcs.
@@ -21,7 +22,11 @@ pub struct ExactDual {
     pub(super) charges: Charges,
     /// Those of the leaves of each place that has cases.
     pub(super) cases: Vec<Case<Charges>>,
+    /// The same for each lemma, by its number, with what it earns.
+    pub(super) lemmas: Lemmas,
 }
+
+type Lemmas = FxHashMap<usize, (Case<Charges>, i128)>;
 
 #[derive(Clone, Default)]
 pub(super) struct Charges {
@@ -61,7 +66,17 @@ impl ExactDual {
         let mut account = Account { digraph, chains, shift, alive: digraph.alive.clone(), left, bound: 0 };
         let mut charges = Charges { multipliers: account.multipliers(rows), ..Charges::default() };
         account.charge(rows, &charges.multipliers);
-        let cases = cases.iter().map(|place| account.charge_cases(graph, place)).collect();
+        let (mut lemmas, mut used) = (Lemmas::default(), vec![]);
+        cases.iter().for_each(|place| place.gather_lemmas(&mut used));
+        for lemma in used {
+            lemmas.insert(lemma.number, account.prove(graph, &lemma.cases, &lemmas));
+        }
+        let charge_cases = |place: &&Cases| {
+            let (charges, bound) = account.prove(graph, place, &lemmas);
+            account.charge_cases(place, bound);
+            charges
+        };
+        let cases = cases.iter().map(charge_cases).collect();
         for arcs in chains.into_iter().flat_map(Chains::long_ones) {
             pass_on(arcs, &digraph.alive, &mut account.left, &mut charges.feeds);
         }
@@ -69,7 +84,7 @@ impl ExactDual {
         let reduced =
             |(&left, &alive): (&i128, &bool)| left.try_into().ok().filter(|_| alive).unwrap_or(u64::MAX);
         let reduced = account.left.iter().zip(&digraph.alive).map(reduced).collect();
-        Self { shift, scaled_bound: account.bound, reduced, charges, cases }
+        Self { shift, scaled_bound: account.bound, reduced, charges, cases, lemmas }
     }
 
     pub fn bound(&self) -> Cost {
@@ -162,19 +177,30 @@ impl Account<'_> {
         (entry != 0).then(|| (vertex, entry.max(i64::MIN.into()) as i64))
     }
 
+    fn scaled(&self, charge: f64) -> i128 {
+        (charge * f64::from(1 << self.shift)) as i128
+    }
+
+    fn charge_cases(&mut self, cases: &Cases, earned: i128) {
+        cases.charges().for_each(|(arc, charge)| self.left[arc] -= self.scaled(charge));
+        self.bound += earned;
+    }
+
+    /// What a search earns by its charges, and how. The account stays as it is.
+    ///
     /// A leaf that takes more from an arc than the place may pays that back, by a toll at the arc's head.
-    fn charge_cases(&mut self, graph: &Graph, Cases { arcs, charges, search }: &Cases) -> Case<Charges> {
-        let (bound, before) = (self.bound, Vec::from_iter(arcs.iter().map(|&arc| self.left[arc as usize])));
-        let taken =
-            Vec::from_iter(charges.iter().map(|charge| (charge * f64::from(1 << self.shift)) as i128));
+    fn prove(&mut self, graph: &Graph, cases: &Cases, known: &Lemmas) -> (Case<Charges>, i128) {
+        let (Cases { arcs, search, .. }, bound) = (cases, std::mem::take(&mut self.bound));
+        let before = Vec::from_iter(arcs.iter().map(|&arc| self.left[arc as usize]));
         let head = |arc: usize| {
             let [a, b] = graph.edges()[arc / 2].ends;
             if crate::bound::arc(arc as u32 / 2, a, b) == arc { b } else { a }
         };
         let mut least_bound = i128::MAX;
-        let charges = search.map(&mut vec![], &mut |Leaf { rows, dead }, _| {
+        let charges = search.map(&mut vec![], &mut |Leaf { rows, dead, lemmas }, _| {
             dead.iter().for_each(|&arc| self.alive[arc as usize] = false);
-            arcs.iter().zip(&taken).for_each(|(&arc, &taken)| self.left[arc as usize] = taken);
+            cases.charges().for_each(|(arc, charge)| self.left[arc] = self.scaled(charge));
+            lemmas.iter().for_each(|lemma| self.charge_cases(&lemma.cases, known[&lemma.number].1));
             let mut charges = Charges { multipliers: self.multipliers(rows), ..Charges::default() };
             self.charge(rows, &charges.multipliers);
             for chain in arcs.iter().filter_map(|arc| begun_by(self.chains, arc)).filter(|it| it.len() > 1) {
@@ -188,15 +214,13 @@ impl Account<'_> {
             charges.entries.sort_unstable();
             charges.entries.dedup_by_key(|entry| entry.0);
             self.bound += charges.entries.iter().map(|entry| i128::from(entry.1)).sum::<i128>();
-            least_bound = least_bound.min(std::mem::replace(&mut self.bound, bound));
+            least_bound = least_bound.min(std::mem::take(&mut self.bound));
             dead.iter().for_each(|&arc| self.alive[arc as usize] = true);
             charges
         });
-        self.bound = least_bound;
-        for ((&arc, before), taken) in arcs.iter().zip(before).zip(taken) {
-            self.left[arc as usize] = before - taken;
-        }
-        charges
+        self.bound = bound;
+        arcs.iter().zip(before).for_each(|(&arc, before)| self.left[arc as usize] = before);
+        (charges, least_bound)
     }
 }
 

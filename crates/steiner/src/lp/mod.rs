@@ -24,6 +24,7 @@ mod inequalities;
 mod levels;
 mod matrix;
 mod mesh;
+mod nesting;
 mod parity;
 mod place;
 mod places;

@@ -1,6 +1,6 @@
 //! The LP's multipliers in the checker's terms.
 
-use super::cases::{Case, Leaf};
+use super::cases::Leaf;
 use super::chains::Chains;
 use super::descent::{Descent, Ways};
 use super::digraph::{Arc, Digraph};
@@ -9,7 +9,7 @@ use super::row::{Kind, Row};
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::share::lock;
-use proof::format::{Dual, Ends, Inequality};
+use proof::format::{Dual, Ends};
 use std::sync::Mutex;
 
 /// If it is interrupted it leaves out sinks, and so shows less.
@@ -45,7 +45,7 @@ pub(super) fn witnesses_of_leaves(
     let ways = std::sync::LazyLock::new(|| Ways::new(digraph, chains));
     let duals = effort.share(leaves.chunks(effort.stretch(leaves.len())), |leaves, effort| {
         let mut descent = Descent::new(&ways);
-        let dual = |&(Leaf { rows, dead }, exact): &(&Leaf, _)| {
+        let dual = |&(Leaf { rows, dead, .. }, exact): &(&Leaf, _)| {
             let (dual, cuts) = without_layers(graph, digraph.root, rows, (shift, exact));
             descent.bar(dead, true);
             let sinks = cuts.chunk_by(|a, b| a.0 == b.0).take_while(|_| !effort.interrupted());
@@ -83,13 +83,6 @@ fn without_layers<'a>(
         exact.feeds.iter().filter(|feed| feed.1 > 0).map(|&(arc, price)| (ends_of(graph, arc), price)),
     );
     (dual, cuts)
-}
-
-/// A search as one dual, given those of its leaves in their order.
-pub(super) fn nest<T>(case: &Case<T>, root: Vertex, leaves: &mut impl Iterator<Item = Dual>) -> Dual {
-    let Case::Split(vertex, sides) = case else { return leaves.next().unwrap_or_default() };
-    let sides = sides.each_ref().map(|side| nest(side, root, leaves)).into();
-    Dual { root, inequalities: vec![Inequality::Cases { vertex: *vertex, sides }], ..Dual::default() }
 }
 
 pub(super) fn ends_of(graph: &Graph, arc: Arc) -> Ends {

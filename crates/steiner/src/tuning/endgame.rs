@@ -21,8 +21,6 @@ pub(crate) const ENDGAME_SHOWN_FEWEST_EDGES: usize = if cfg!(test) { 20 } else {
 /// which whole rounds serve better. A city with drops gets twice as many.
 pub(crate) const ENDGAME_MOST_IDLE_PASSES: [u32; 2] = [4, 2];
 pub(crate) const ENDGAME_IDLE_LEAVES: f64 = 0.85;
-/// That count begins again after a merge of two searches, but only so often.
-pub(crate) const ENDGAME_MOST_MERGES: u32 = 16;
 /// One that has stalled is tried again once the LP's own gap has fallen to this share.
 pub(crate) const ENDGAME_AGAIN: f64 = 0.3;
 /// Of its flows over the whole map. They go to the sinks near each rival, and to twice so many that it may cut off.
@@ -89,8 +87,8 @@ pub(crate) const STREETS_PLACE_STEPS: u64 = 2;
 /// With a reach a search gets that again for each so many of its leaves.
 pub(crate) const CASES_LEAVES_PER_BUDGET: usize = 2;
 /// The checker takes no deeper cases, and each leaf holds an LP.
-pub(crate) const CASES_MOST_DEPTH: u32 = 16;
-pub(crate) const CASES_MOST_LEAVES: usize = 64;
+pub(crate) const CASES_MOST_DEPTH: usize = 48;
+pub(crate) const CASES_MOST_LEAVES: usize = 256;
 /// A search with so many is given up if its core then grows threefold in vain.
 pub(crate) const CASES_MANY_LEAVES: usize = 12;
 /// A split is kept if one side gains this share of the gap. Most fractional vertices are mere ties.
@@ -101,6 +99,8 @@ pub(crate) const CASES_TERM_DECAY: f64 = 0.97;
 pub(crate) const CASES_MOST_GROWTH: f64 = 0.5;
 /// After so many visits that gain little, a search is merged with one that stands in its way.
 pub(crate) const CASES_IDLE_VISITS: u32 = 2;
+/// A leaf is blocked by a lemma that accounts for this share of its gap.
+pub(crate) const CASES_BLOCKING_SHARE: f64 = 0.25;
 /// For one leaf. With more threads than their sides, each LP gets several.
 pub(crate) const CASES_MOST_TRIES_AT_ONCE: usize = 4;
 /// With drops, a leaf screens so many vertices for a split, and up to the second if it has two threads for each.

@@ -4,14 +4,15 @@ use super::CutLp;
 use crate::effort::Effort;
 use crate::evidence::Notes;
 use crate::graph::Graph;
-use crate::lp::cases::{Case, Cases};
+use crate::lp::cases::Cases;
 use crate::lp::digraph::Arc;
 use crate::lp::exact_dual::{Charges, ExactDual};
 use crate::lp::inequalities::Inequalities;
+use crate::lp::nesting::witnesses_of_cases;
 use crate::lp::row::Row;
-use crate::lp::witness::{nest, witness, witnesses_of_leaves};
+use crate::lp::witness::witness;
 use crate::tuning::{LP_FEWEST_RULED_OUT, LP_RULING_OUT_GAP};
-use proof::format::{Dual, Inequality};
+use proof::format::Dual;
 use search::Cost;
 
 impl CutLp {
@@ -109,30 +110,9 @@ impl CutLp {
         effort: &mut Effort,
     ) -> Dual {
         let mut witness = self.witness_of(graph, rows, (dual.shift, &dual.charges), told, effort);
-        witness.inequalities.extend(self.witnesses_of_cases(graph, places, dual, told, effort));
+        let own = (&self.digraph, self.chains.as_deref());
+        witness.inequalities.extend(witnesses_of_cases(graph, own, (places, dual), told, effort));
         witness
-    }
-
-    fn witnesses_of_cases(
-        &self,
-        graph: &Graph,
-        places: &[&Cases],
-        exact: &ExactDual,
-        told: &Inequalities,
-        effort: &mut Effort,
-    ) -> Vec<Inequality> {
-        let (own, leaves) =
-            ((&self.digraph, self.chains.as_deref()), places.iter().flat_map(|place| place.search.leaves()));
-        let leaves = Vec::from_iter(leaves.zip(exact.cases.iter().flat_map(Case::leaves)));
-        let duals = witnesses_of_leaves(graph, own, &leaves, exact.shift, effort).into_iter();
-        let mut duals = duals.zip(leaves).map(|(mut dual, (leaf, charges))| {
-            told.clone().price(graph, own, &leaf.rows, &charges.multipliers, &mut dual);
-            dual
-        });
-        places
-            .iter()
-            .flat_map(|place| nest(&place.search, self.digraph.root, &mut duals).inequalities)
-            .collect()
     }
 
     fn reaches_all_sinks(&self, notes: &Notes) -> bool {

@@ -4,13 +4,14 @@
 //! leaves, a leaf tries several vertices, and keeps the best.
 
 use super::quota::Quota;
-use super::tips::{Goal, State, Tip};
+use super::screening::screen;
+use super::tips::{Goal, State, Tip, tighten_all, width};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cases::Case;
 use crate::tuning::{
-    CASES_LEAVES_PER_BUDGET, CASES_MOST_DEPTH, CASES_MOST_FAILURES, CASES_MOST_LEAVES,
-    CASES_MOST_TRIES_AT_ONCE, PLACE_WELL_SERVED, STREETS_WELL_SERVED,
+    CASES_LEAVES_PER_BUDGET, CASES_MOST_FAILURES, CASES_MOST_LEAVES, CASES_MOST_TRIES_AT_ONCE,
+    PLACE_WELL_SERVED, STREETS_WELL_SERVED,
 };
 
 /// How far a visit has come.
@@ -33,7 +34,7 @@ impl Deepening {
             && let Case::Leaf(tip) = tips
         {
             let before = *self.first_gap.get_or_insert(tip.gap);
-            tip.tighten(goal, quota, effort);
+            tighten_all(vec![tip], goal, quota, effort);
             self.has_begun = !tip.is_loose();
             let is_served = match tip.is_patient() {
                 true => tip.state == State::Lagging || tip.gap < STREETS_WELL_SERVED * before,
@@ -50,33 +51,34 @@ impl Deepening {
         if open.iter().any(|leaf| has_paused(tip(leaf))) {
             open.retain(|leaf| has_paused(tip(leaf)));
         }
+        open.retain(|leaf| !tip(leaf).is_blocked());
         let Some(worst) = open.first().map(|leaf| tip(leaf)) else { return false };
         if worst.is_loose() {
-            let loose = open.into_iter().filter(|leaf| tip(leaf).is_loose()).take(effort.threads());
-            let before = effort.spent();
-            let count = effort.share(loose, |leaf, effort| tip_mut(leaf).tighten(goal, quota, effort)).len();
+            let loose = open.into_iter().map(tip_mut).filter(|tip| tip.is_loose()).take(width(effort));
+            let (loose, before) = (Vec::from_iter(loose), effort.spent());
+            let count = loose.len();
+            tighten_all(loose, goal, quota, effort);
             self.earned += (effort.spent() - before) / count as u64;
             return true;
         }
         // A city's search has all of its gap, and each pass costs it about as much as a split.
         let further = if worst.relaxation.has_long_chains() { count / CASES_LEAVES_PER_BUDGET } else { 0 };
-        let tries = (effort.threads() / 2).max(1);
+        let tries = (width(effort) / 2).max(1);
         if worst.trials.is_empty() {
             if goal.budget == 0
                 || self.spent >= goal.budget * (1 + further as u64) + self.earned
                 || self.failures >= CASES_MOST_FAILURES
-                || worst.depth >= CASES_MOST_DEPTH
+                || !worst.can_be_split()
             {
                 return false;
             }
             let least = worst.urgency() / tries.max(3) as f64;
-            let is_due =
-                |tip: &Tip| tip.urgency() >= least && tip.gap > goal.much && tip.depth < CASES_MOST_DEPTH;
+            let is_due = |tip: &Tip| tip.urgency() >= least && tip.gap > goal.much && tip.can_be_split();
             open.retain(|leaf| !tip(leaf).is_loose() && is_due(tip(leaf)));
             open.truncate(tries.min(room));
             if open.first().is_some_and(|leaf| tip(leaf).relaxation.has_taps()) {
                 let before = effort.spent();
-                effort.share(&mut open, |leaf, effort| tip_mut(leaf).screen(goal, effort));
+                screen(open.iter_mut().map(|leaf| tip_mut(leaf)).collect(), goal, effort);
                 quota.spend(effort.spent() - before);
                 self.spent += (effort.spent() - before) / (2 * tries) as u64;
                 if tip(open[0]).trials.is_empty() {
@@ -86,9 +88,9 @@ impl Deepening {
                 return false;
             }
         }
-        let before = effort.spent();
-        let sides =
-            effort.share(loose_sides(&mut open), |side, effort| side.tighten(goal, quota, effort)).len();
+        let (loose, before) = (loose_sides(&mut open), effort.spent());
+        let sides = loose.len();
+        tighten_all(loose, goal, quota, effort);
         self.spent += (effort.spent() - before) / sides.div_ceil(2).max(1) as u64;
         if loose_sides(&mut open).is_empty() {
             let has_split = Vec::from_iter(open.into_iter().map(|leaf| split(leaf, goal)));

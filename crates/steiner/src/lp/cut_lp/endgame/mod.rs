@@ -6,12 +6,12 @@
 mod cells;
 mod deepen;
 mod districts;
+mod merge;
 mod pass;
 mod paused;
 mod paused_tips;
 mod plan;
 mod polish;
-mod product;
 mod quota;
 mod screening;
 mod small;
@@ -30,9 +30,9 @@ use crate::heuristic::Tree;
 use crate::lp::exact_dual::ExactDual;
 use crate::tuning::{
     CASES_LEAST_WORK, CASES_WORK_PER_EDGE, CELL_DUE_LEAVES, CELL_MOST_ROWS, ENDGAME_CLOSED,
-    ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES, ENDGAME_MOST_MERGES, ENDGAME_PRIZE_ROUNDS,
-    ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS,
-    REACH_REGION_SIZE, STREETS_CASES_WORK_FACTOR,
+    ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL,
+    ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
+    STREETS_CASES_WORK_FACTOR,
 };
 use pass::Pass;
 pub(super) use paused::PausedEndgame;
@@ -130,10 +130,10 @@ impl Endgame {
     }
 
     fn end_pass(&mut self, pass: Pass, effort: &mut Effort) {
-        let (merges, places, before) = (self.whole.merges, pass.cores.len(), self.gap());
+        let (merges, places, before) = (self.whole.lemmas.len(), pass.cores.len(), self.gap());
         self.rivals = self.whole.take_in(pass.outcomes(), effort);
-        // A merge first widens the gap.
-        if (merges + 1..=ENDGAME_MOST_MERGES).contains(&self.whole.merges) {
+        // What a merge allows has yet to be tried.
+        if self.whole.lemmas.len() > merges {
             self.gaps.clear();
         }
         self.gaps.push(self.whole.gap());
@@ -213,7 +213,7 @@ impl Endgame {
         notes: &Notes,
         effort: &mut Effort,
     ) -> Option<ExactDual> {
-        let cases = Vec::from_iter(self.whole.searches.iter().map(|search| &search.cases));
+        let cases = Vec::from_iter(self.whole.searches.iter().map(|search| &*search.cases));
         original.evaluate_with_cases(graph, (&self.whole.relaxation.rows, &cases), dearest, notes, effort)
     }
 }

@@ -80,7 +80,7 @@ impl Visit {
         quota.spend(effort.spent());
         loop {
             if !small.step(&mut tips, &mut deepening, goal, quota, effort) {
-                return Self::Ended(small.end_visit(tips, goal).into());
+                return Self::Ended(small.end_visit(tips, goal, effort).into());
             } else if quota.is_used_up() || effort.interrupted() {
                 return Self::Begun(small.fingerprint(), deepening, Tips::Own(tips.into()));
             }

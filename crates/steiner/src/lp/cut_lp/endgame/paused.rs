@@ -6,7 +6,7 @@ use super::pass::{Pass, Tips, Visit};
 use super::paused_tips::PausedTips;
 use super::survey::Core;
 use super::tips::Goal;
-use super::whole::{Doubt, Outcome, Rivals, Search, Start, Whole};
+use super::whole::{Doubt, Outcome, Rivals, Search, Start, Whole, lemma};
 use crate::graph::Vertex;
 use crate::lp::cases::{Case, Cases, Leaf};
 use crate::lp::cut_lp::CutLp;
@@ -21,11 +21,11 @@ use serde::{Deserialize, Serialize};
 pub(in crate::lp::cut_lp) struct PausedEndgame {
     relaxation: PausedLp,
     searches: Vec<PausedSearch>,
+    lemmas: Vec<PausedSearch>,
     has_passed: bool,
     stuck: Vec<Vec<u32>>,
     /// What was sought, what has changed, and the ties.
     sets: [Vec<u32>; 3],
-    merges: u32,
     cost: Cost,
     gaps: Vec<f64>,
     pass: Option<(Vec<Core>, Goal, Vec<PausedVisit>)>,
@@ -57,8 +57,8 @@ struct PausedOutcome {
 struct PausedSearch {
     arcs: Vec<Arc>,
     charges: Vec<f64>,
-    /// Each with its dead arcs.
-    leaves: Case<(RowList, Vec<Arc>)>,
+    /// Each with its dead arcs and its lemmas.
+    leaves: Case<(RowList, Vec<Arc>, Vec<usize>)>,
     bound: f64,
     starts: Case<Start>,
     core: Vec<u32>,
@@ -76,7 +76,7 @@ impl PausedEndgame {
             has_passed: whole.relaxation.steps.frozen_duals().next().is_some(),
             stuck: whole.stuck.clone(),
             sets: [&whole.sought, &whole.changed, &whole.ties].map(|set| set.list.clone()),
-            merges: whole.merges,
+            lemmas: whole.lemmas.iter().map(|lemma| PausedSearch::new(lemma, table)).collect(),
             cost: *cost,
             gaps: gaps.clone(),
             pass: pass.as_ref().map(|Pass { cores, goal, visits }| {
@@ -90,15 +90,17 @@ impl PausedEndgame {
     }
 
     pub fn resume(self, original: &CutLp, table: &[Row]) -> Endgame {
-        let Self { relaxation, searches, has_passed, stuck, sets, merges, cost, gaps, pass, rivals, work } =
-            self;
-        let blank = Whole::new(original);
-        let searches = searches.into_iter().map(|search| search.resume(table)).collect();
+        let Self { relaxation, searches, has_passed, stuck, sets, cost, gaps, pass, rivals, work, .. } = self;
+        let (blank, mut lemmas) = (Whole::new(original), vec![]);
+        for lemma in self.lemmas {
+            lemmas.push(lemma.resume(table, &lemmas));
+        }
+        let searches = searches.into_iter().map(|search| search.resume(table, &lemmas)).collect();
         let mut whole = Whole {
             relaxation: relaxation.resume(blank.relaxation, table),
             searches,
             stuck,
-            merges,
+            lemmas,
             ..blank
         };
         for (set, members) in [&mut whole.sought, &mut whole.changed, &mut whole.ties].into_iter().zip(sets) {
@@ -110,7 +112,7 @@ impl PausedEndgame {
         let pass = pass.map(|(cores, goal, visits)| Pass {
             cores,
             goal,
-            visits: visits.into_iter().map(|visit| visit.resume(table)).collect(),
+            visits: visits.into_iter().map(|visit| visit.resume(table, &whole.lemmas)).collect(),
         });
         let rival = |paused: PausedLp| paused.resume(whole.relaxation.without_rows(), table);
         let rivals =
@@ -142,14 +144,14 @@ impl PausedVisit {
         }
     }
 
-    fn resume(self, table: &[Row]) -> Visit {
+    fn resume(self, table: &[Row], lemmas: &[Search]) -> Visit {
         match self {
             Self::Due => Visit::Due,
             Self::Begun(place, deepening, tips) => Visit::Begun(place, deepening, Tips::Saved(tips)),
             Self::Ended(outcome) => {
                 let PausedOutcome { changes, new_rows, values, search, rival, gap, stuck, ties } = *outcome;
                 let (new_rows, search) =
-                    (new_rows.rows(table), search.map(|(old, search)| (old, search.resume(table))));
+                    (new_rows.rows(table), search.map(|(old, search)| (old, search.resume(table, lemmas))));
                 Visit::Ended(Outcome { changes, new_rows, values, search, rival, gap, stuck, ties }.into())
             }
         }
@@ -162,10 +164,9 @@ impl PausedSearch {
         Self {
             arcs: search.cases.arcs.clone(),
             charges: search.cases.charges.clone(),
-            leaves: search
-                .cases
-                .search
-                .map(&mut vec![], &mut |leaf, _| (table.list(&leaf.rows), leaf.dead.clone())),
+            leaves: search.cases.search.map(&mut vec![], &mut |leaf, _| {
+                (table.list(&leaf.rows), leaf.dead.clone(), leaf.lemmas.iter().map(|it| it.number).collect())
+            }),
             bound,
             starts: search.starts.clone(),
             core: search.core.clone(),
@@ -176,12 +177,15 @@ impl PausedSearch {
         }
     }
 
-    fn resume(self, table: &[Row]) -> Search {
+    fn resume(self, table: &[Row], lemmas: &[Search]) -> Search {
         let Self { arcs, charges, leaves, bound, starts, core, doubt, idle_visits, last_gap, earned_size } =
             self;
-        let search = leaves
-            .map(&mut vec![], &mut |(rows, dead), _| Leaf { rows: rows.rows(table), dead: dead.clone() });
-        let cases = Cases { arcs, charges, search };
+        let search = leaves.map(&mut vec![], &mut |(rows, dead, numbers), _| Leaf {
+            rows: rows.rows(table),
+            dead: dead.clone(),
+            lemmas: numbers.iter().map(|&number| lemma(lemmas, number)).collect(),
+        });
+        let cases = Cases { arcs, charges, search }.into();
         Search { cases, bound, starts, core, doubt, idle_visits, last_gap, earned_size }
     }
 }

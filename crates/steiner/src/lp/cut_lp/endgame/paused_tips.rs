@@ -1,6 +1,6 @@
 //! The leaves of a visit that is under way, as they are saved. They are in their place's own numbers.
 
-use super::tips::{Rounds, State, Tip};
+use super::tips::{Lemmas, Rounds, State, Tip};
 use crate::graph::Vertex;
 use crate::lp::cases::Case;
 use crate::lp::cut_lp::CutLp;
@@ -18,6 +18,7 @@ pub(super) struct PausedTips {
 #[derive(Clone, Serialize, Deserialize)]
 struct PausedTip {
     relaxation: PausedLp,
+    lemmas: Option<std::sync::Arc<Lemmas>>,
     gap: f64,
     guess: f64,
     tried: Vec<Vertex>,
@@ -54,12 +55,22 @@ impl PausedTip {
         let trial =
             |(vertex, sides): &(Vertex, [Tip; 2])| (*vertex, sides.each_ref().map(|it| Self::new(it, table)));
         let trials = tip.trials.iter().map(trial).collect();
-        Self { relaxation, gap, guess, tried, state, was_rival, tightening, trials }
+        Self {
+            relaxation,
+            lemmas: tip.lemmas.clone(),
+            gap,
+            guess,
+            tried,
+            state,
+            was_rival,
+            tightening,
+            trials,
+        }
     }
 
-    /// `blank` has this leaf's decisions.
-    fn resume(self, blank: CutLp, depth: u32, table: &[Row]) -> Tip {
-        let Self { relaxation, gap, guess, tried, state, was_rival, tightening, trials } = self;
+    /// `blank` has this leaf's decisions, and has yet to pay for its lemmas.
+    fn resume(self, mut blank: CutLp, depth: u32, table: &[Row]) -> Tip {
+        let Self { relaxation, lemmas, gap, guess, tried, state, was_rival, tightening, trials } = self;
         let trial = |(vertex, [without, with]): (Vertex, [Self; 2])| {
             let side = |(side, included): (Self, bool)| {
                 let mut blank = blank.clone();
@@ -69,8 +80,9 @@ impl PausedTip {
             (vertex, [(without, false), (with, true)].map(side))
         };
         let trials = trials.into_iter().map(trial).collect();
+        lemmas.iter().for_each(|lemmas| blank.pay_for(lemmas));
         let tightening = tightening.map(|(own, rounds)| (own.resume(blank.clone(), table), rounds).into());
         let (relaxation, tried) = (relaxation.resume(blank, table), tried.into_iter().collect());
-        Tip { relaxation, gap, guess, tried, depth, state, was_rival, tightening, trials }
+        Tip { relaxation, lemmas, gap, guess, tried, depth, state, was_rival, tightening, trials }
     }
 }

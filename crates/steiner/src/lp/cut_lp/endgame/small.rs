@@ -1,7 +1,7 @@
 //! Cuts one place out as a small LP, for each leaf of its search so far.
 
 use super::plan::{Place, Plan};
-use super::tips::{State, Tip};
+use super::tips::{Lemmas, State, Tip};
 use super::whole::{Search, Start, Whole};
 use crate::effort::Effort;
 use crate::lp::cases::{Case, Cases, Decisions, Leaf};
@@ -27,7 +27,7 @@ pub(super) struct Small<'a> {
 
 impl<'a> Small<'a> {
     pub fn new(whole: &'a Whole, ledger: &Ledger, plan: &'a Plan, place: &'a Place) -> Self {
-        let (all, cases) = (&whole.relaxation, place.core.search.map(|index| &whole.searches[index].cases));
+        let (all, cases) = (&whole.relaxation, place.core.search.map(|index| &*whole.searches[index].cases));
         let given = Vec::from_iter(place.rows.iter().map(|row| &all.rows[row.0 as usize]));
         let room = room(ledger, plan, place, cases);
         let names = Names::new(whole.ground(), &place.edges, needed(whole, place, (&given, cases), &room));
@@ -67,39 +67,55 @@ impl<'a> Small<'a> {
     }
 
     /// Each leaf of the search so far takes on the whole's rows too.
-    pub fn tips(&mut self) -> Case<Tip> {
+    pub fn tips(&mut self, effort: &mut Effort) -> Case<Tip> {
         let Self { whole, place, ref names, .. } = *self;
         let dealt = self.given.iter().zip(&place.rows).enumerate();
         let rows = dealt
             .map(|(index, (row, dealt))| names.own_row(row, index).with_dual(f64::from(dealt.1) * row.dual));
         let rows = Vec::from_iter(rows);
         let Some(search) = place.core.search.map(|index| &whole.searches[index]) else {
-            let tip = Tip::new(CutLp { rows, round: Round::Separated(0), ..self.blank.clone() }, 0);
+            let tip = Tip::new(CutLp { rows, round: Round::Separated(0), ..self.blank.clone() }, None, 0);
             let tried =
                 self.blank.digraph.vertices().filter(|&own| whole.ties.has(names.vertex(own))).collect();
             let state = State::Loose(CASES_FEWEST_ROUNDS[if place.is_ripe { 0 } else { 2 }]);
             return Case::Leaf(Tip { tried, state, ..tip });
         };
-        let mut starts = search.starts.leaves().into_iter();
-        let tips = search.cases.search.map(&mut vec![], &mut |leaf, decisions| {
-            self.tip(search, (leaf, starts.next().expect("each leaf has a start")), decisions, &rows)
+        let (mut leaves, mut first) = (vec![], self.given.len());
+        let shape = search.pairs().map(&mut vec![], &mut |&pair, decisions| {
+            leaves.push((pair, decisions.clone(), first));
+            first += pair.0.rows.len();
         });
+        self.take_rows_of_leaves();
+        let tips = effort
+            .share(leaves, |(pair, decisions, first), _| self.tip(search, pair, &decisions, (&rows, first)));
+        let mut tips = tips.into_iter();
+        let tips = shape.map(&mut vec![], &mut |(), _| tips.next().expect("each leaf has been cut out"));
         tips.renamed(&|vertex| self.names.own_vertex(vertex))
     }
 
-    fn tip(
-        &mut self,
-        search: &Search,
-        (leaf, start): (&'a Leaf, &Start),
-        decisions: &Decisions,
-        dealt: &[Row],
-    ) -> Tip {
-        let Self { place, names, blank, given, .. } = self;
-        let mut own = CutLp { rows: dealt.to_vec(), ..blank.clone() };
-        for row in &leaf.rows {
-            own.rows.push(names.own_row(row, given.len()));
-            given.push(row);
+    fn lemmas(&self, leaf: &Leaf) -> Option<Lemmas> {
+        let Self { whole, names, .. } = self;
+        let numbers = Vec::from_iter(leaf.lemmas.iter().map(|lemma| lemma.number));
+        let mut charges = numbers.first().map(|_| vec![0.0; names.arcs().len()])?;
+        for (arc, charge) in leaf.lemmas.iter().flat_map(|lemma| lemma.cases.charges()) {
+            charges[names.own_arc(arc as Arc) as usize] += charge;
         }
+        let gap = numbers.iter().map(|&number| whole.lemmas[number].gap(&whole.relaxation.aim)).sum();
+        Some(Lemmas { numbers, charges, gap, depth: leaf.depth_of_lemmas() })
+    }
+
+    /// It has the rows that have been `dealt` to the place. Its own are among those given, from the `first` on.
+    fn tip(
+        &self,
+        search: &Search,
+        (leaf, start): (&Leaf, &Start),
+        decisions: &Decisions,
+        (dealt, first): (&[Row], usize),
+    ) -> Tip {
+        let Self { place, names, blank, .. } = self;
+        let (mut own, lemmas) = (CutLp { rows: dealt.to_vec(), ..blank.clone() }, self.lemmas(leaf));
+        lemmas.iter().for_each(|lemmas| own.pay_for(lemmas));
+        own.rows.extend(leaf.rows.iter().zip(first..).map(|(row, index)| names.own_row(row, index)));
         for (&arc, &value) in search.cases.arcs.iter().zip(&start.values) {
             own.values[names.own_arc(arc) as usize] = value.into();
         }
@@ -108,7 +124,7 @@ impl<'a> Small<'a> {
         own.purge(&mut Effort::new(u64::MAX, &|| false).on_threads(1));
         let is_upset = 20 * place.core.edges.len() > 21 * search.core.len()
             || dealt.iter().any(|row| row.slack(&own.values) < -CASES_UPSETTING_VIOLATION);
-        let tip = Tip::new(own, decisions.len() as u32);
+        let tip = Tip::new(own, lemmas.map(Into::into), decisions.len() as u32);
         let is_as_it_was =
             start.settled_at.is_some_and(|gap| (tip.gap - gap).abs() < gap / 10.0 && tip.guess > gap / 3.0);
         // With a reach each pass brings new rows. The sides of a split will take them in anyway.
@@ -170,6 +186,11 @@ fn needed(whole: &Whole, place: &Place, (given, cases): (&[&Row], Option<&Cases>
         needed.insert(ground.tails[arc as usize ^ 1]);
     }
     if let Some(cases) = cases {
+        let mut lemmas = vec![];
+        cases.gather_lemmas(&mut lemmas);
+        for (arc, _) in lemmas.iter().flat_map(|lemma| lemma.cases.charges()).filter(|it| it.1 != 0.0) {
+            needed.insert(ground.tails[arc ^ 1]);
+        }
         cases.search.map(&mut vec![], &mut |_, path| path.iter().for_each(|step| _ = needed.insert(step.0)));
     }
     needed

@@ -9,11 +9,12 @@ use crate::lp::cut_lp::CutLp;
 use crate::lp::exact_dual::ExactDual;
 use crate::lp::row::Row;
 use search::Cost;
+use std::sync::Arc;
 
 /// It goes with the LP that the endgame was copied from, for as long as that has not changed.
 pub struct Standing {
     rows: Vec<Row>,
-    places: Vec<Cases>,
+    places: Vec<Arc<Cases>>,
 }
 
 impl Endgame {
@@ -24,6 +25,10 @@ impl Endgame {
 }
 
 impl Standing {
+    fn places(&self) -> Vec<&Cases> {
+        self.places.iter().map(Arc::as_ref).collect()
+    }
+
     /// Those of all its searches' leaves.
     pub fn priced_rows(&self) -> usize {
         self.places.iter().flat_map(|place| place.rows()).filter(|row| row.dual > 0.0).count()
@@ -31,12 +36,12 @@ impl Standing {
 
     pub fn dual(&self, graph: &Graph, original: &CutLp, dearest: Cost) -> ExactDual {
         let own = (&original.digraph, original.chains.as_deref());
-        ExactDual::with_cases(graph, own, &self.rows, &Vec::from_iter(&self.places), dearest)
+        ExactDual::with_cases(graph, own, &self.rows, &self.places(), dearest)
     }
 
     /// As [`CutLp::note_dual`].
     pub fn note(&self, graph: &Graph, original: &CutLp, dearest: Cost, notes: &Notes, effort: &mut Effort) {
-        let (dual, places) = (self.dual(graph, original, dearest), Vec::from_iter(&self.places));
+        let (dual, places) = (self.dual(graph, original, dearest), self.places());
         let told = &mut original.inequalities.clone();
         notes.dual(|| original.witness_with_cases(graph, (&self.rows, &places), &dual, told, effort));
     }

@@ -7,16 +7,18 @@ use crate::lp::cut_lp::CutLp;
 use crate::lp::cut_lp::state::Round;
 use crate::lp::place::for_each_chain;
 use crate::tuning::{
-    CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_ROUNDS, CASES_OWN_SHARES, CASES_ROUND_LEAVES,
-    CELL_MOST_ROWS, CLOSING_PERIOD, CLOSING_SHARE, CLOSING_WORK_PER_ENTRY, LEAST_CREEP, LP_SMALL_CREEP,
-    PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE, STREETS_CUTTING_LEAVES,
-    STREETS_CUTTING_PATIENCE,
+    CASES_BLOCKING_SHARE, CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_DEPTH, CASES_MOST_ROUNDS,
+    CASES_OWN_SHARES, CASES_ROUND_LEAVES, CELL_MOST_ROWS, CLOSING_PERIOD, CLOSING_SHARE,
+    CLOSING_WORK_PER_ENTRY, LEAST_CREEP, LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP,
+    PLACE_SCALED_DUAL_SHARE, STREETS_CUTTING_LEAVES, STREETS_CUTTING_PATIENCE,
 };
 use rustc_hash::FxHashSet;
+use std::sync::Arc;
 
 /// A leaf of a place's search.
 pub(super) struct Tip {
     pub relaxation: CutLp,
+    pub lemmas: Option<Arc<Lemmas>>,
     /// By how much the best tree exceeds its bound.
     pub gap: f64,
     /// A guess at what would be left of that if its LP were solved.
@@ -31,6 +33,16 @@ pub(super) struct Tip {
     pub tightening: Option<Box<(CutLp, Rounds)>>,
     /// The splits that are being tried, each with its side without the vertex first.
     pub trials: Vec<(Vertex, [Tip; 2])>,
+}
+
+/// The searches that a leaf takes as they are.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(super) struct Lemmas {
+    pub numbers: Vec<usize>,
+    /// What they take from each arc, and their term of the gap.
+    pub charges: Vec<f64>,
+    pub gap: f64,
+    pub depth: usize,
 }
 
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
@@ -63,11 +75,27 @@ pub(super) struct Goal {
 }
 
 impl Tip {
-    pub fn new(relaxation: CutLp, depth: u32) -> Self {
-        let ledger = relaxation.ledger();
-        let ([gap, guess], state) = (ledger.gaps(), State::Loose(CASES_FEWEST_ROUNDS[1]));
+    /// The LP has paid for its lemmas.
+    pub fn new(relaxation: CutLp, lemmas: Option<Arc<Lemmas>>, depth: u32) -> Self {
+        let ([gap, guess], state) =
+            (relaxation.gaps(lemmas.as_deref()), State::Loose(CASES_FEWEST_ROUNDS[1]));
         let (tried, tightening, trials) = Default::default();
-        Self { gap, guess, relaxation, tried, depth, state, was_rival: false, tightening, trials }
+        Self { gap, guess, relaxation, lemmas, tried, depth, state, was_rival: false, tightening, trials }
+    }
+
+    /// Whether its lemmas account for much of its gap. No split would then gain as much as theirs.
+    pub fn is_blocked(&self) -> bool {
+        let (Some(lemmas), CutLp { values, aim, .. }) = (&self.lemmas, &self.relaxation) else {
+            return false;
+        };
+        let more = |(arc, charge): (usize, &f64)| charge * (values[arc] - f64::from(aim[arc]));
+        let excess: f64 = lemmas.charges.iter().enumerate().map(more).sum();
+        self.state == State::Settled && excess.abs() + lemmas.gap > CASES_BLOCKING_SHARE * self.guess
+    }
+
+    pub fn can_be_split(&self) -> bool {
+        let below = self.lemmas.as_ref().map_or(0, |lemmas| lemmas.depth);
+        self.depth as usize + below < CASES_MOST_DEPTH && !self.is_blocked()
     }
 
     pub fn is_loose(&self) -> bool {
@@ -87,7 +115,7 @@ impl Tip {
     pub fn side(&self, vertex: Vertex, included: bool) -> Self {
         let mut side = self.relaxation.clone();
         side.decide(vertex, included);
-        Self::new(side, self.depth + 1)
+        Self::new(side, self.lemmas.clone(), self.depth + 1)
     }
 
     /// The product of what the `sides` gain, if either gains enough.
@@ -142,7 +170,7 @@ impl Tip {
             own.rows.retain(|row| !row.arcs().iter().any(|&arc| own.digraph.is_stand_in(arc)));
             own.move_strays();
             own.round_values();
-            let [gap, guess] = own.ledger().gaps();
+            let [gap, guess] = own.gaps(self.lemmas.as_deref());
             let least = least.min(gap);
             rounds = Rounds { count: count + 1, least, last: [gap, guess], ..rounds };
             // New cuts first lower a bound.
@@ -167,7 +195,28 @@ impl Tip {
     }
 }
 
+/// How many leaves or sides can be tightened at once.
+pub(super) fn width(effort: &Effort) -> usize {
+    effort.threads()
+}
+
+/// All work on the LPs of leaves and sides goes through this.
+pub(super) fn tighten_all(tips: Vec<&mut Tip>, goal: Goal, quota: &Quota, effort: &mut Effort) {
+    effort.share(tips, |tip, effort| tip.tighten(goal, quota, effort));
+}
+
 impl CutLp {
+    /// Takes what they charge off its costs.
+    pub(super) fn pay_for(&mut self, lemmas: &Lemmas) {
+        let paid = self.steps.frozen_duals().zip(&lemmas.charges).map(|(paid, charge)| paid + charge);
+        self.steps = self.steps.beside(paid.collect(), self.chains.as_deref());
+    }
+
+    /// As [`Ledger::gaps`](crate::lp::place::Ledger::gaps), for a leaf.
+    fn gaps(&self, lemmas: Option<&Lemmas>) -> [f64; 2] {
+        self.ledger().gaps().map(|gap| gap + lemmas.map_or(0.0, |lemmas| lemmas.gap))
+    }
+
     /// Whether so much of a leaf's `gap` is the LP's own, by the `guess`, that more rounds would not close it.
     pub(super) fn is_worth_a_split(&self, [gap, guess]: [f64; 2]) -> bool {
         guess > CASES_OWN_SHARES[usize::from(self.has_long_chains())] * gap

@@ -4,7 +4,7 @@ use super::deepen::Deepening;
 use super::quota::Quota;
 use super::small::Small;
 use super::tips::{Goal, State, Tip};
-use super::whole::{Doubt, Outcome, Search, Start};
+use super::whole::{Doubt, Outcome, Search, Start, lemma};
 use crate::effort::Effort;
 use crate::lp::cases::{Case, Cases, Leaf};
 use crate::lp::cut_lp::CutLp;
@@ -36,7 +36,7 @@ fn choose_rival(tips: &mut Case<Tip>, much: f64) -> &Tip {
 
 impl Small<'_> {
     pub fn begin_visit(&mut self, effort: &mut Effort) -> Case<Tip> {
-        let tips = self.tips();
+        let tips = self.tips(effort);
         let size = |tip: &Tip| 30 * tip.relaxation.size() + 100 * tip.relaxation.values.len();
         effort.spend(tips.leaves().into_iter().map(size).sum::<usize>() as u64);
         tips
@@ -64,7 +64,7 @@ impl Small<'_> {
         deepening.step(tips, Goal { budget, ..goal }, quota, effort)
     }
 
-    pub fn end_visit(self, mut tips: Case<Tip>, goal: Goal) -> Outcome {
+    pub fn end_visit(self, mut tips: Case<Tip>, goal: Goal, effort: &mut Effort) -> Outcome {
         let (place, may_split, leaves) = (self.place, self.may_split(goal), tips.leaves());
         let gap = leaves.iter().map(|tip| tip.gap).fold(f64::MIN, f64::max);
         if place.core.gap > goal.much {
@@ -77,7 +77,7 @@ impl Small<'_> {
                 Outcome { stuck: rival.iter().map(|it| it.0 / 2).collect(), ..self.plain(tip) }
             }
             Case::Leaf(tip) => self.plain(tip),
-            Case::Split(..) => self.with_cases(&tips, gap, goal.little),
+            Case::Split(..) => self.with_cases(&tips, gap, goal, effort),
         };
         Outcome { gap, rival: if gap > goal.much { rival } else { vec![] }, ..outcome }
     }
@@ -115,8 +115,9 @@ impl Small<'_> {
         Outcome { changes, new_rows, values, ties, ..Outcome::default() }
     }
 
-    /// Its worst leaf has the `gap`, and one with `little` is closed.
-    fn with_cases(&self, tips: &Case<Tip>, gap: f64, little: f64) -> Outcome {
+    /// Its worst leaf has the `gap`.
+    fn with_cases(&self, tips: &Case<Tip>, gap: f64, goal: Goal, effort: &mut Effort) -> Outcome {
+        let little = goal.little;
         let (Self { plan, place, names, given, .. }, all) = (self, &self.whole.relaxation);
         let common = self.common_duals(tips);
         let priced = || common.iter().copied().enumerate().filter(|pair| pair.1 > 0.0);
@@ -126,8 +127,9 @@ impl Small<'_> {
         let charges = self.charges(tips, left.reduced.clone());
         left.reduced.iter_mut().zip(&charges).for_each(|(left, charge)| *left -= charge);
 
-        let leaves =
-            tips.map(&mut vec![], &mut |tip, _| self.leaf(&tip.relaxation, &common, tip.gap > little));
+        let mut leaves =
+            effort.share(tips.leaves(), |tip, _| self.leaf(tip, &common, tip.gap > little)).into_iter();
+        let leaves = tips.map(&mut vec![], &mut |_, _| leaves.next().expect("each has been lifted"));
         let cases = Cases {
             arcs: names.pairs().map(|pair| pair.0).collect(),
             charges: names
@@ -140,6 +142,7 @@ impl Small<'_> {
             values: names.pairs().map(|(_, own)| tip.relaxation.values[own] as f32).collect(),
             tried: tip.tried.iter().map(|&vertex| names.vertex(vertex)).collect(),
             was_rival: tip.was_rival,
+            is_blocked: tip.gap > goal.much && tip.is_blocked(),
             settled_at: (tip.state == State::Settled).then_some(tip.gap),
         });
         let of_tree = |&arc: &Arc| (arc, f64::from(all.aim[arc as usize] && all.digraph.alive[arc as usize]));
@@ -152,8 +155,16 @@ impl Small<'_> {
         let old = old.filter(|old| gap > little.max(ENDGAME_IDLE_LEAVES * place.core.gap.min(old.last_gap)));
         let (idle_visits, mut core) = (old.map_or(0, |old| old.idle_visits + 1), place.core.edges.clone());
         core.sort();
-        let mut search =
-            Search { cases, bound: 0.0, starts, core, doubt, idle_visits, last_gap: gap, earned_size };
+        let mut search = Search {
+            cases: cases.into(),
+            bound: 0.0,
+            starts,
+            core,
+            doubt,
+            idle_visits,
+            last_gap: gap,
+            earned_size,
+        };
         // What the charges leave has terms too, which are the whole's from now on.
         search.bound = search.gap(&all.aim) - (gap - left.gap());
         let changes = self.taken().chain(priced().map(|(index, dual)| (place.rows[index].0, dual))).collect();
@@ -173,7 +184,7 @@ impl Small<'_> {
         })
     }
 
-    fn leaf(&self, own: &CutLp, common: &[f64], is_open: bool) -> Leaf {
+    fn leaf(&self, Tip { relaxation: own, lemmas, .. }: &Tip, common: &[f64], is_open: bool) -> Leaf {
         let (Self { names, given, .. }, known) = (self, &mut FxHashMap::default());
         let beyond = |row: &Row| {
             row.dual - names.given(row, given).and_then(|index| common.get(index)).unwrap_or(&0.0)
@@ -188,6 +199,11 @@ impl Small<'_> {
         Leaf {
             rows: kept.map(|row| names.lifted(row, given, known).with_dual(beyond(row))).collect(),
             dead: dead.list,
+            lemmas: lemmas
+                .iter()
+                .flat_map(|it| &it.numbers)
+                .map(|&it| lemma(&self.whole.lemmas, it))
+                .collect(),
         }
     }
 

@@ -3,7 +3,7 @@
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
 use crate::heuristic::Tree;
-use crate::lp::cases::{Case, Cases};
+use crate::lp::cases::{Case, Cases, Lemma};
 use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
 use crate::lp::place::{Ground, Ledger, Set, tails};
@@ -16,6 +16,8 @@ pub(super) struct Whole {
     /// Its costs are what the searches leave.
     pub relaxation: CutLp,
     pub searches: Vec<Search>,
+    /// Those that have been merged into others, by their numbers as lemmas.
+    pub lemmas: Vec<Search>,
     /// For each place that its last visit left with no search and most of its gap, where it differed from the best tree.
     pub stuck: Vec<Vec<u32>>,
     /// The edges among which a better tree was sought after the last pass, and those that it has changed.
@@ -23,13 +25,12 @@ pub(super) struct Whole {
     pub changed: Set,
     /// The vertices on which a place has been split in vain.
     pub ties: Set,
-    pub merges: u32,
     pub tails: Vec<Vertex>,
 }
 
 /// One place's search, as it is kept between visits.
 pub(super) struct Search {
-    pub cases: Cases,
+    pub cases: std::sync::Arc<Cases>,
     /// Every tree pays at least this, at the charges of the cases.
     pub bound: f64,
     pub starts: Case<Start>,
@@ -59,6 +60,8 @@ pub(super) struct Start {
     /// Its gap, if more rounds would not have closed it.
     pub settled_at: Option<f64>,
     pub was_rival: bool,
+    /// Whether it waits to be given the splits of a lemma.
+    pub is_blocked: bool,
 }
 
 /// LPs with no rows, whose values are those of a cheap case in places that are still open, and else the best tree's.
@@ -104,6 +107,10 @@ impl Search {
     }
 }
 
+pub(super) fn lemma(lemmas: &[Search], number: usize) -> Lemma {
+    Lemma::new(number, lemmas[number].cases.clone())
+}
+
 impl Whole {
     pub fn new(original: &CutLp) -> Self {
         let relaxation = CutLp {
@@ -120,7 +127,7 @@ impl Whole {
             relaxation,
             searches: vec![],
             stuck: vec![],
-            merges: 0,
+            lemmas: vec![],
             changed: Set::new(original.digraph.costs.len()),
             ties: Set::new(original.digraph.vertex_count()),
             sought: Set::new(original.digraph.costs.len()),
@@ -196,6 +203,7 @@ impl Whole {
             );
         }
         self.merge(&idle);
+        self.unfold();
         let Self { relaxation, searches, .. } = self;
         // Splits that were cheap in a small place would now multiply the work on a large one.
         let is_outgrown = |search: &mut Search| {
@@ -228,36 +236,5 @@ impl Whole {
             .flat_map(|search| search.cases.charges())
             .for_each(|(arc, charge)| paid[arc] += charge);
         relaxation.steps = relaxation.steps.beside(paid, relaxation.chains.as_deref());
-    }
-
-    /// Two searches can hold the two ends of one choice, and each then finds a way that the other has priced. So of
-    /// such a pair, the smaller is given up, and the other gets its core. Each of the `idle` ones comes with its rival.
-    fn merge(&mut self, idle: &[(usize, Vec<(Arc, f64)>)]) {
-        let Self { relaxation, searches, merges, .. } = self;
-        let pair = |(own, rival): &(usize, Vec<_>)| {
-            let others = searches.iter().enumerate().filter(|other| other.0 != *own);
-            let excesses =
-                others.map(|(other, search)| (search.cases.excess(rival, &relaxation.aim).abs(), other));
-            let (excess, other) = excesses.max_by(|a, b| a.0.total_cmp(&b.0))?;
-            let overlaps = |&other: &usize| {
-                other != *own
-                    && rival.iter().any(|it| {
-                        (it.1 - f64::from(relaxation.aim[it.0 as usize])).abs() > 0.1
-                            && searches[other].core.binary_search(&(it.0 / 2)).is_ok()
-                    })
-            };
-            let other = idle
-                .iter()
-                .map(|it| it.0)
-                .find(overlaps)
-                .or((excess > searches[*own].last_gap / 4.0).then_some(other))?;
-            Some([*own, other])
-        };
-        let Some(mut pair) = idle.iter().find_map(pair) else { return };
-        pair.sort_by_key(|&index| searches[index].core.len());
-        let [small, large] = pair;
-        searches[large] = searches[large].times(&searches[small], &relaxation.aim);
-        searches.remove(small);
-        *merges += 1;
     }
 }
