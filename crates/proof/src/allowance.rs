@@ -142,8 +142,8 @@ fn for_moves(moves: &[Move]) -> u64 {
 
 fn for_dual(dual: &Dual) -> u64 {
     let for_inequality = |inequality: &Inequality| match inequality {
-        Inequality::Cases { sides, .. } => sides.iter().map(for_dual).sum(),
-        Inequality::Cut { .. } | Inequality::Half { .. } => BYTES_PER_PASS,
+        Inequality::Cases { sides, .. } | Inequality::Lemma { sides, .. } => sides.iter().map(for_dual).sum(),
+        Inequality::Cut { .. } | Inequality::Half { .. } | Inequality::Use(_) => BYTES_PER_PASS,
     };
     BYTES_PER_PASS + dual.inequalities.iter().map(for_inequality).sum::<u64>()
 }

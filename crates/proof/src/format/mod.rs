@@ -394,6 +394,10 @@ pub enum Inequality {
     /// Further charges for the trees without the vertex, and others for those with it. They are made at once, so
     /// this has no price and no place among the inequalities.
     Cases { vertex: Vertex, sides: Box<[Dual; 2]> },
+    /// The same, but the charges are only kept.
+    Lemma { vertex: Vertex, sides: Box<[Dual; 2]> },
+    /// Makes the charges of the lemma that has so many before it.
+    Use(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,16 +6,28 @@
 //! A side changes the node and the costs in place, and is then taken back. So it costs only what it touches.
 
 use super::problem::Scaled;
+use crate::Checked;
+use crate::rejection::ensure;
 use std::ops::{Index, IndexMut};
 
 /// Each level may hold a copy of every reduced cost.
-pub(super) const MOST_DEPTH: u8 = 48;
+pub const MOST_DEPTH: u8 = 32;
+/// And so may each lemma.
+pub const MOST_LEMMAS: usize = 64;
+/// No lemma changes a number by more, or each could double the last until they overflow.
+const MOST_CHANGE: Scaled = 1 << 90;
 
 /// The reduced cost of an arc that no side leaves open. No tree has it, so any would do.
 const OUT_OF_REACH: Scaled = 1 << 100;
 
 /// Some arcs, each once, with a reduced cost.
 pub(super) type Changes = Vec<(usize, Scaled)>;
+
+/// What some cases add to the bound and to the reduced costs, whatever those are.
+pub(super) struct Lemma {
+    pub gain: Scaled,
+    changes: Changes,
+}
 
 /// The reduced costs, and what they were before each side that has begun.
 pub(super) struct Reduced {
@@ -69,11 +81,25 @@ impl Reduced {
         self.before.pop().into_iter().flatten().map(take_back).collect()
     }
 
+    /// Takes back a side that has raised the bound by the `gain`, and keeps it for later.
+    pub fn end_lemma(&mut self, gain: Scaled) -> Checked<Lemma> {
+        let mut changes = self.end_side(&[]);
+        changes.iter_mut().for_each(|(arc, cost)| *cost = (*cost - self.costs[*arc]).min(MOST_CHANGE));
+        let least = changes.iter().map(|change| change.1).fold(gain, Scaled::min);
+        ensure!(least >= -MOST_CHANGE, "a lemma takes too much");
+        changes.retain(|change| change.1 != 0);
+        Ok(Lemma { gain: gain.min(MOST_CHANGE), changes })
+    }
+
+    pub fn apply(&mut self, lemma: &Lemma) {
+        lemma.changes.iter().for_each(|&(arc, change)| self[arc] += change);
+    }
+
     /// An arc that only one side has changed is as it was on the other.
     pub fn keep_least(&mut self, mut both: Changes) {
-        both.sort_unstable();
+        both.sort_unstable_by_key(|change| change.0);
         for sides in both.chunk_by(|a, b| a.0 == b.0) {
-            let (arc, least) = sides[0];
+            let (arc, least) = (sides[0].0, sides[0].1.min(sides[sides.len() - 1].1));
             self[arc] = least.min(if sides.len() == 2 { OUT_OF_REACH } else { self[arc] });
         }
     }

@@ -8,7 +8,7 @@
 #[cfg(test)]
 mod tests;
 
-use super::cases::{self, Reduced};
+use super::cases::{self, Lemma, Reduced};
 use super::inequalities::{Proved, View};
 use super::node::{Entries, Node};
 use super::problem::{Problem, Scaled};
@@ -44,6 +44,7 @@ struct Frame<'a, 's> {
     entries: &'a Entries,
     streets: Streets,
     proved: &'a mut Vec<Proved>,
+    lemmas: Vec<Lemma>,
     /// The node before any case, with its open entries and the numbers of its arcs.
     whole: &'a Node,
     open: OnceCell<Entries>,
@@ -100,8 +101,18 @@ impl Prices {
         let vertex_count = node.vertices().len();
         let mut account = Account { bound: 0, reduced: Reduced::new(reduced) };
         let (open, numbers, potential) = (OnceCell::new(), OnceCell::new(), vec![0; vertex_count]);
-        let frame =
-            &mut Frame { problem, entries, streets, proved, whole: node, open, numbers, potential, stop };
+        let frame = &mut Frame {
+            problem,
+            entries,
+            streets,
+            proved,
+            lemmas: Vec::new(),
+            whole: node,
+            open,
+            numbers,
+            potential,
+            stop,
+        };
         account.charge(frame, &mut Cow::Borrowed(node), dual)?;
         let mut prices =
             Self { bound: account.bound, reduced: account.reduced.costs, absence: vec![0; vertex_count] };
@@ -173,9 +184,28 @@ impl Account {
             )?;
         }
         for inequality in &dual.inequalities {
-            if let Inequality::Cases { vertex, sides } = inequality {
-                ensure!(sides.iter().all(|side| side.root == dual.root), "a case has another root");
-                self.charge_cases(frame, node, *vertex, sides)?;
+            match inequality {
+                Inequality::Cut { .. } | Inequality::Half { .. } => {}
+                Inequality::Cases { vertex, sides } => {
+                    self.charge_cases(frame, node, dual.root, *vertex, sides)?
+                }
+                Inequality::Lemma { vertex, sides } => {
+                    // What holds in one side need not hold in those that would use it.
+                    ensure!(self.reduced.depth() == 0, "a case has a lemma of its own");
+                    ensure!(frame.lemmas.len() < cases::MOST_LEMMAS, "a dual has too many lemmas");
+                    let bound = self.bound;
+                    self.reduced.begin_side();
+                    self.charge_cases(frame, node, dual.root, *vertex, sides)?;
+                    let gain = std::mem::replace(&mut self.bound, bound) - bound;
+                    frame.lemmas.push(self.reduced.end_lemma(gain)?);
+                }
+                Inequality::Use(number) => {
+                    go_on(stop)?;
+                    let lemma =
+                        frame.lemmas.get(*number as usize).ok_or_else(|| rejection!("no such lemma"))?;
+                    self.reduced.apply(lemma);
+                    self.bound += lemma.gain;
+                }
             }
         }
         Ok(())
@@ -185,9 +215,11 @@ impl Account {
         &mut self,
         frame: &mut Frame,
         node: &mut Cow<Node>,
+        root: Vertex,
         vertex: Vertex,
         sides: &[Dual; 2],
     ) -> Checked {
+        ensure!(sides.iter().all(|side| side.root == root), "a case has another root");
         ensure!(node.vertices().contains(&vertex), "cases are about no vertex");
         ensure!(sides.iter().all(|side| side.table == Table::default()), "a case has a table");
         ensure!(sides.iter().all(|side| side.rebate == 0), "a case has a rebate");

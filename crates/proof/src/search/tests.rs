@@ -129,6 +129,20 @@ impl Forger {
         Inequality::Cases { vertex, sides: [(); 2].map(|()| self.dual(root, vertex, levels)).into() }
     }
 
+    /// Some of its cases, at any depth, become lemmas, and uses are strewn among them.
+    fn with_lemmas(&mut self, dual: &mut Dual, is_side: bool) {
+        for inequality in &mut dual.inequalities {
+            let Inequality::Cases { vertex, sides } = inequality else { continue };
+            sides.iter_mut().for_each(|side| self.with_lemmas(side, true));
+            if self.random.random_bool(if is_side { 0.05 } else { 0.6 }) {
+                *inequality = Inequality::Lemma { vertex: *vertex, sides: sides.clone() };
+            }
+        }
+        while self.random.random_bool(if is_side { 0.1 } else { 0.5 }) {
+            dual.inequalities.push(Inequality::Use(self.random.random_ratio(1, 4).into()));
+        }
+    }
+
     /// Half of them speak of `topic`. Cases lie up to so many `levels` deep.
     fn dual(&mut self, root: Vertex, topic: Vertex, levels: u32) -> Dual {
         let topic = if self.random.random() { topic } else { self.vertex() };
@@ -214,4 +228,57 @@ fn no_dual_overprices_a_tree_or_rules_out_one_below_the_target() {
         }
     }
     assert!(with_streets > 3000 && with_cases > 15_000, "only {with_streets} and {with_cases}");
+}
+
+#[test]
+fn no_use_of_a_lemma_overprices_a_tree() {
+    let mut passed = 0;
+    for seed in 0..3000 {
+        let mut random = Random::seed_from_u64(seed);
+        let problem = problem(&mut random);
+        let (trees, mut forger) = (trees(&problem), Forger::new(&problem, random));
+        let search = crate::start_search(problem.into(), crate::MAX_COST);
+        let required = (0..forger.vertex_count).filter(|&at| search.known.is_required[at as usize]);
+        let root = *Vec::from_iter(required).choose(&mut forger.random).unwrap();
+        for _ in 0..40 {
+            let inequalities = Vec::from_iter([0, 0, 1].map(|levels| forger.cases(root, levels)));
+            let mut dual = Dual { root, scale: 1, inequalities, ..Dual::default() };
+            forger.with_lemmas(&mut dual, false);
+            if search.clone().make(&Move::Bound(dual.clone().into())).is_ok() {
+                assert_prices_hold(&search, &dual, &trees, seed);
+                passed += usize::from(format!("{dual:?}").contains("Use"));
+            }
+        }
+    }
+    assert!(passed > 500, "only {passed}");
+}
+
+#[test]
+fn lemmas_are_few_and_small_and_hold_for_the_whole_node() {
+    let verdict = |inequalities| {
+        let problem =
+            Problem::new(3, [([0, 1], 1), ([1, 2], 1), ([0, 2], 3)].into_iter(), [0, 2].into_iter());
+        let dual = Dual { scale: 1, inequalities, ..Dual::default() };
+        let verdict = crate::start_search(problem.into(), 9).make(&Move::Bound(dual.into())).map(drop);
+        verdict.map_or_else(|why| why.to_string(), |()| "passed".into())
+    };
+    let sides = |inequalities: Vec<_>| {
+        let side = Dual { inequalities, tolls: vec![(2, i64::MIN)], ..Dual::default() };
+        Box::new([side.clone(), side])
+    };
+    let lemma = |inequalities| Inequality::Lemma { vertex: 1, sides: sides(inequalities) };
+    let doubling = |count| (0..count).map(|last| lemma(vec![Inequality::Use(last); 2]));
+    for (inequalities, expected) in [
+        (vec![lemma(vec![]); 64], "passed"),
+        (vec![lemma(vec![]); 65], "too many lemmas"),
+        (vec![lemma(vec![Inequality::Use(0)])], "no such lemma"),
+        (vec![Inequality::Use(0), lemma(vec![])], "no such lemma"),
+        (vec![Inequality::Cases { vertex: 1, sides: sides(vec![lemma(vec![])]) }], "a lemma of its own"),
+        (vec![lemma(vec![lemma(vec![])])], "a lemma of its own"),
+        ([lemma(vec![])].into_iter().chain(doubling(20)).collect(), "passed"),
+        ([lemma(vec![])].into_iter().chain(doubling(63)).collect(), "takes too much"),
+    ] {
+        let found = verdict(inequalities);
+        assert!(found.contains(expected), "{found}, not {expected}");
+    }
 }

@@ -22,7 +22,10 @@ fn numbers_of_dual(dual: &Dual) -> usize {
     let of_inequality = |inequality: &Inequality| match inequality {
         Inequality::Cut { arcs, .. } => 2 * arcs.len(),
         Inequality::Half { premises, terms } => premises.len() + 3 * terms.len(),
-        Inequality::Cases { sides, .. } => sides.iter().map(numbers_of_dual).sum(),
+        Inequality::Cases { sides, .. } | Inequality::Lemma { sides, .. } => {
+            sides.iter().map(numbers_of_dual).sum()
+        }
+        Inequality::Use(_) => 1,
     };
     let in_inequalities = dual.inequalities.iter().map(of_inequality).sum::<usize>() + 2 * dual.prices.len();
     1 + in_layers + in_inequalities + dual.table.potentials.len() + 2 * dual.tolls.len()

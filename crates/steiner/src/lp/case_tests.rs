@@ -174,6 +174,47 @@ fn an_endgame_that_is_saved_after_each_pass_keeps_its_gap_and_its_proof() {
 }
 
 #[test]
+fn a_merge_keeps_all_that_both_searches_have_proved_and_they_go_on_from_there() {
+    let (mut merges, mut closed) = (0, [0; 2]);
+    for (seed, map) in (0..9).flat_map(|seed| [hard_places, squares].map(|map| (seed, map))) {
+        let ((graph, tree), effort) = (map(seed), &mut Effort::new(u64::MAX, &|| false).on_threads(1));
+        let digraph = || Digraph::new(&graph, 0).with_leaves(&graph);
+        let mut original = CutLp::new(digraph(), true, effort);
+        original.start_from(&graph, &tree);
+        let notes = Notes::new(true);
+        (0..12).for_each(|_| original.improve(effort));
+        original.evaluate(&graph, tree.cost, &notes, effort);
+        let bound = |endgame: &Endgame, original: &CutLp, effort: &mut Effort| {
+            let (standing, copy) = (endgame.standing(), notes.copy());
+            standing.note(&graph, original, tree.cost, &copy, effort);
+            let shown = standing.dual(&graph, original, tree.cost);
+            let checked = bound_of_notes(&graph, &copy, tree.cost + 1);
+            assert!((shown.bound()..=tree.cost).contains(&checked), "seed {seed}");
+            shown.estimate()
+        };
+        for does_merge in [false, true] {
+            let (mut relaxation, mut endgame) = (original.clone(), Endgame::new(&original));
+            endgame.aim_at(&graph, &tree);
+            while !endgame.is_over(tree.cost - 1) {
+                endgame.pass(tree.cost - 1, effort);
+                let (before, gap) = (bound(&endgame, &relaxation, effort), endgame.measured_gap());
+                while does_merge && endgame.merge_any(1 + seed as usize % 3) {
+                    let bytes = postcard::to_stdvec(&Paused::new(&relaxation, Some(&endgame))).unwrap();
+                    let (again, resumed) =
+                        postcard::from_bytes::<Paused>(&bytes).unwrap().resume(digraph(), true, effort);
+                    (relaxation, endgame, merges) = (again, resumed.unwrap(), merges + 1);
+                    assert!(bound(&endgame, &relaxation, effort) > before - 0.01, "seed {seed}");
+                    assert!((endgame.measured_gap() - gap).abs() < 0.01, "seed {seed}");
+                }
+            }
+            closed[usize::from(does_merge)] +=
+                u32::from(bound(&endgame, &relaxation, effort) > tree.cost as f64 - 1.0);
+        }
+    }
+    assert!(merges > 5 && closed[1] >= closed[0], "{merges} merges, and {closed:?} closed");
+}
+
+#[test]
 fn a_pass_of_an_endgame_pauses_when_a_save_is_due() {
     let work = |budget| {
         let first_pass = |seed| {
@@ -193,7 +234,6 @@ fn a_pass_of_an_endgame_pauses_when_a_save_is_due() {
     assert!(2 * least < whole, "a pass is one step");
 }
 
-/// These passes take 44 steps that each split or tighten a leaf, and a step has two rounds or more.
 #[test]
 fn an_endgame_pauses_between_the_rounds_of_a_split() {
     let mut pauses = 0;
@@ -205,12 +245,11 @@ fn an_endgame_pauses_between_the_rounds_of_a_split() {
         let (mut endgame, dearest) = (Endgame::new(&relaxation), tree.cost - 1);
         endgame.aim_at(&graph, &tree);
         while endgame.is_in_a_pass() || !endgame.is_over(dearest) {
-            let (life, has_begun) = (&mut Effort::new(1, &|| false).on_threads(1), endgame.is_in_a_pass());
-            endgame.pass(dearest, life);
-            pauses += u32::from(has_begun && endgame.is_in_a_pass());
+            endgame.pass(dearest, &mut Effort::new(1, &|| false).on_threads(1));
+            pauses += u32::from(endgame.is_in_a_split());
         }
     }
-    assert!(pauses > 2 * 44, "it paused only {pauses} times");
+    assert!(pauses > 20, "it paused only {pauses} times");
 }
 
 #[test]

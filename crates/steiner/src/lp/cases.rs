@@ -64,6 +64,13 @@ impl<Leaf> Case<Leaf> {
         }
     }
 
+    pub fn depth(&self) -> usize {
+        match self {
+            Self::Leaf(_) => 0,
+            Self::Split(_, sides) => 1 + sides[0].depth().max(sides[1].depth()),
+        }
+    }
+
     pub fn renamed(self, name: &impl Fn(Vertex) -> Vertex) -> Self {
         match self {
             Self::Split(vertex, sides) => {
@@ -111,12 +118,6 @@ impl Cases {
             Some(self.charges[self.arcs.binary_search(&arc).ok()?] * (value - f64::from(aim[arc as usize])))
         };
         values.iter().filter_map(more).sum()
-    }
-
-    /// As the checker counts it, at most.
-    pub fn depth(&self) -> usize {
-        let depths = self.search.map(&mut vec![], &mut |leaf, path| path.len() + leaf.depth_of_lemmas());
-        depths.leaves().into_iter().copied().max().unwrap_or(0)
     }
 
     /// Those of its leaves and of theirs, each once and after all that it rests on.
@@ -167,24 +168,11 @@ pub(super) struct Leaf {
     pub lemmas: Vec<Lemma>,
 }
 
-impl Leaf {
-    pub fn depth_of_lemmas(&self) -> usize {
-        self.lemmas.iter().map(|lemma| lemma.depth).max().unwrap_or(0)
-    }
-}
-
 /// A search that no longer changes. Its arcs are among those of the search whose leaves have it.
 #[derive(Clone)]
 pub(super) struct Lemma {
     pub number: usize,
     pub cases: std::sync::Arc<Cases>,
-    depth: usize,
-}
-
-impl Lemma {
-    pub fn new(number: usize, cases: std::sync::Arc<Cases>) -> Self {
-        Self { number, depth: cases.depth(), cases }
-    }
 }
 
 impl PartialEq for Lemma {

@@ -10,7 +10,7 @@ use search::Cost;
 use serde::{Deserialize, Serialize};
 
 /// Raised when a root is saved otherwise within one release.
-const LAYOUT: u8 = 4;
+const LAYOUT: u8 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PausedRoot {

@@ -86,8 +86,10 @@ pub(crate) const STREETS_CASES_WORK_FACTOR: u64 = 3;
 pub(crate) const STREETS_PLACE_STEPS: u64 = 2;
 /// With a reach a search gets that again for each so many of its leaves.
 pub(crate) const CASES_LEAVES_PER_BUDGET: usize = 2;
-/// The checker takes no deeper cases, and each leaf holds an LP.
-pub(crate) const CASES_MOST_DEPTH: usize = 48;
+/// The checker takes no more. A search may become a lemma, which lies one level deeper.
+pub(crate) const CASES_MOST_DEPTH: usize = proof::search::MOST_CASES_DEPTH as usize - 1;
+pub(crate) const CASES_MOST_LEMMAS: usize = proof::search::MOST_LEMMAS;
+/// Each leaf holds an LP.
 pub(crate) const CASES_MOST_LEAVES: usize = 256;
 /// A search with so many is given up if its core then grows threefold in vain.
 pub(crate) const CASES_MANY_LEAVES: usize = 12;
@@ -99,12 +101,24 @@ pub(crate) const CASES_TERM_DECAY: f64 = 0.97;
 pub(crate) const CASES_MOST_GROWTH: f64 = 0.5;
 /// After so many visits that gain little, a search is merged with one that stands in its way.
 pub(crate) const CASES_IDLE_VISITS: u32 = 2;
-/// A leaf is blocked by a lemma that accounts for this share of its gap.
+/// A leaf waits while its gap is less than this share of the worst one's.
+pub(crate) const CASES_DUE_SHARE: f64 = 0.3;
+/// A leaf is not split if its values pay another search so many times its gap more than the tree does, or less.
+pub(crate) const CASES_LEANING_SHARE: f64 = 1.0;
+/// Two are merged if that is this share, once the other has less than the second share of the gap, or is as stuck.
 pub(crate) const CASES_BLOCKING_SHARE: f64 = 0.25;
+pub(crate) const CASES_MERGED_SHARE: f64 = 0.5;
+/// A leaf gets the splits of a lemma if its lemmas account for this share of its gap.
+pub(crate) const CASES_LEMMA_SHARE: f64 = 0.5;
+/// With drops, one that has used up its rounds gets more, and no split, if less than this share of its gap is the LP's own.
+pub(crate) const STREETS_LAGGING_SHARE: f64 = 0.33;
 /// For one leaf. With more threads than their sides, each LP gets several.
 pub(crate) const CASES_MOST_TRIES_AT_ONCE: usize = 4;
 /// With drops, a leaf screens so many vertices for a split, and up to the second if it has two threads for each.
-pub(crate) const SCREEN_VERTICES: [usize; 2] = [3, 6];
+pub(crate) const SCREEN_FEWEST_VERTICES: usize = 3;
+pub(crate) const SCREEN_MOST_VERTICES: usize = 6;
+/// The best is judged after so many rounds.
+pub(crate) const SCREEN_ROUNDS: u32 = 3;
 /// Their scores are products of two shares of the gap, which count as at least the first. The second ends the
 /// screening, and a vertex below the third is not tried again.
 pub(crate) const SCREEN_LEAST_GAIN: f64 = 0.02;
@@ -124,6 +138,10 @@ pub(crate) const CLOSING_SHARE: f64 = 0.1;
 pub(crate) const CLOSING_PERIOD: u32 = 3;
 /// The others have as many steps as if that had taken this work.
 pub(crate) const CLOSING_WORK_PER_ENTRY: u64 = 250;
+/// With drops the duals' share shrinks by this in each round of a leaf that is closing.
+pub(crate) const STREETS_COOLING: f64 = 0.5;
+/// And its most is less in a place of more rows than these.
+pub(crate) const STREETS_CALM_ROWS: f64 = 12_000.0;
 /// With drops, cuts go on paying for a long time. A place is split only after so many rounds that together leave this share.
 pub(crate) const STREETS_CUTTING_PATIENCE: u32 = 3;
 pub(crate) const STREETS_CUTTING_LEAVES: f64 = 0.94;

@@ -29,6 +29,7 @@ impl State<'_> {
             entries: self.entries,
             streets: Streets::new(self.entries, &self.problem.is_leaf, dual.root),
             proved: &mut self.proved,
+            lemmas: Vec::new(),
             whole: &self.node,
             open: OnceCell::new(),
             numbers: OnceCell::new(),
@@ -84,7 +85,7 @@ fn sides(dual: &mut Dual) -> impl Iterator<Item = &mut Dual> {
 
 /// Puts the cases into one of the dual's sides, mostly far down. Returns their depth.
 fn graft(dual: &mut Dual, cases: Inequality, random: &mut Random) -> u8 {
-    let side = match random.random_range(0..20) {
+    let side = match random.random_range(0..80) {
         0 => None,
         1 => sides(dual).choose(random),
         _ => sides(dual)
@@ -116,7 +117,7 @@ fn nested_and_overlapping_cases_leave_nothing_behind() {
         let reduced = node.arcs().map(|(.., cost)| cost.into()).collect();
         let state = State { problem, entries, node, proved: Vec::new(), bound: 0, reduced };
         let mut dual = Dual { root, scale: 1, ..Dual::default() };
-        for _ in 0..60 {
+        for _ in 0..90 {
             let mut bolder = dual.clone();
             let depth = graft(&mut bolder, forger.cases(root, 0), &mut forger.random);
             let [found, defined] =

@@ -52,7 +52,7 @@ impl View<'_> {
         found.ok_or_else(|| rejection!("no such inequality has this root"))
     }
 
-    /// `None` for cases, which are not kept.
+    /// `None` for cases and lemmas, which have no price.
     pub fn prove(&self, inequality: &Inequality, proved: &[Proved]) -> Checked<Option<Proved>> {
         let open = |&(ends, coefficient): &(Ends, i16)| Some((self.node.open_arc(ends)?, coefficient));
         let (terms, least): (FxHashMap<usize, i16>, _);
@@ -65,7 +65,7 @@ impl View<'_> {
                 terms = stated.iter().filter_map(open).collect();
                 least = self.least_of_half(premises, &terms, proved)?;
             }
-            Inequality::Cases { .. } => return Ok(None),
+            Inequality::Cases { .. } | Inequality::Lemma { .. } | Inequality::Use(_) => return Ok(None),
         }
         ensure!(least >= -MOST, "an inequality says too little");
         let terms = terms.into_iter().map(|(arc, coefficient)| (self.node.place_of(arc) as u32, coefficient));

@@ -1,16 +1,14 @@
 //! Branch and cut within one place, always at the leaves with the largest gaps.
 //!
-//! Each side of a split gets one thread, since a small LP gains little from more. Where there are more threads than
-//! leaves, a leaf tries several vertices, and keeps the best.
+//! A step is one round for as many leaves and sides as can be tightened at once, each on one thread, since a small LP
+//! gains little from more. So a leaf waits as soon as others are worse, and a better tree may yet close it for nothing.
 
 use super::quota::Quota;
-use super::screening::screen;
 use super::tips::{Goal, State, Tip, tighten_all, width};
 use crate::effort::Effort;
-use crate::graph::Vertex;
 use crate::lp::cases::Case;
 use crate::tuning::{
-    CASES_LEAVES_PER_BUDGET, CASES_MOST_FAILURES, CASES_MOST_LEAVES, CASES_MOST_TRIES_AT_ONCE,
+    CASES_DUE_SHARE, CASES_FEWEST_ROUNDS, CASES_LEAVES_PER_BUDGET, CASES_MOST_FAILURES, CASES_MOST_LEAVES,
     PLACE_WELL_SERVED, STREETS_WELL_SERVED,
 };
 
@@ -29,7 +27,14 @@ pub(super) struct Deepening {
 
 impl Deepening {
     /// Tightens or splits some leaves, or goes on with those at which it has paused. Says whether the visit goes on.
-    pub fn step(&mut self, tips: &mut Case<Tip>, goal: Goal, quota: &Quota, effort: &mut Effort) -> bool {
+    pub fn step(
+        &mut self,
+        tips: &mut Case<Tip>,
+        is_blocked: impl Fn(&Tip) -> bool,
+        goal: Goal,
+        quota: &Quota,
+        effort: &mut Effort,
+    ) -> bool {
         if !self.has_begun
             && let Case::Leaf(tip) = tips
         {
@@ -43,100 +48,85 @@ impl Deepening {
             return tip.is_loose() || !is_served;
         }
         self.has_begun = true;
-        let count = tips.leaves().len();
-        let (room, mut open) = (CASES_MOST_LEAVES.saturating_sub(count), vec![]);
+        let (count, mut open) = (tips.leaves().len(), vec![]);
         gather(tips, goal, &mut open);
         open.sort_by(|a, b| tip(b).urgency().total_cmp(&tip(a).urgency()));
-        let has_paused = |tip: &Tip| tip.tightening.is_some() || !tip.trials.is_empty();
-        if open.iter().any(|leaf| has_paused(tip(leaf))) {
-            open.retain(|leaf| has_paused(tip(leaf)));
+        // What is left beside a leaf that waits for a merge would soon be solved again.
+        let least = open.first().map_or(0.0, |worst| CASES_DUE_SHARE * tip(worst).urgency());
+        open.retain(|leaf| {
+            !tip(leaf).trials.is_empty() || tip(leaf).urgency() >= least && !is_blocked(tip(leaf))
+        });
+        let mut chosen = self.choose(open, count, goal, effort);
+        let loose = Vec::from_iter(chosen.iter_mut().flat_map(|leaf| tip_mut(leaf).due_for_a_round()));
+        let (before, at_once) = (effort.spent(), loose.len().clamp(1, width(effort)) as u64);
+        tighten_all(loose, goal, quota, effort);
+        match self.spent > 0 || chosen.iter().any(|leaf| !tip(leaf).trials.is_empty()) {
+            true => self.spent += (effort.spent() - before) / (at_once / 2).max(1),
+            false => self.earned += (effort.spent() - before) / at_once,
         }
-        open.retain(|leaf| !tip(leaf).is_blocked());
-        let Some(worst) = open.first().map(|leaf| tip(leaf)) else { return false };
-        if worst.is_loose() {
-            let loose = open.into_iter().map(tip_mut).filter(|tip| tip.is_loose()).take(width(effort));
-            let (loose, before) = (Vec::from_iter(loose), effort.spent());
-            let count = loose.len();
-            tighten_all(loose, goal, quota, effort);
-            self.earned += (effort.spent() - before) / count as u64;
-            return true;
+        for (index, leaf) in chosen.iter_mut().enumerate().filter(|it| tip(it.1).has_tried()) {
+            match tip_mut(leaf).best_trial(goal) {
+                Some((vertex, sides)) => **leaf = Case::Split(vertex, sides.map(Case::Leaf).into()),
+                None => self.failures += u32::from(index == 0),
+            }
         }
+        !chosen.is_empty()
+    }
+
+    /// Those of the `open` leaves, of so many, that get the next round. It gives some of them splits to try.
+    fn choose<'a>(
+        &mut self,
+        mut open: Vec<&'a mut Case<Tip>>,
+        count: usize,
+        goal: Goal,
+        effort: &mut Effort,
+    ) -> Vec<&'a mut Case<Tip>> {
+        let Some(worst) = open.first().map(|leaf| tip(leaf)) else { return vec![] };
         // A city's search has all of its gap, and each pass costs it about as much as a split.
         let further = if worst.relaxation.has_long_chains() { count / CASES_LEAVES_PER_BUDGET } else { 0 };
-        let tries = (width(effort) / 2).max(1);
-        if worst.trials.is_empty() {
-            if goal.budget == 0
-                || self.spent >= goal.budget * (1 + further as u64) + self.earned
-                || self.failures >= CASES_MOST_FAILURES
-                || !worst.can_be_split()
-            {
-                return false;
+        let has_budget = goal.budget > 0
+            && self.spent < goal.budget * (1 + further as u64) + self.earned
+            && self.failures < CASES_MOST_FAILURES;
+        let is_due =
+            |tip: &Tip| has_budget && tip.gap > goal.much && tip.can_be_split() && count < CASES_MOST_LEAVES;
+        if !worst.is_loose() && !is_due(worst) && worst.trials.is_empty() {
+            open.retain(|leaf| !tip(leaf).trials.is_empty());
+        }
+        open.iter_mut().for_each(|leaf| tip_mut(leaf).screen(goal, false));
+        let busy = open.iter_mut().filter(|leaf| !tip(leaf).trials.is_empty() && !tip(leaf).is_screening);
+        let busy: usize = busy.map(|leaf| tip_mut(leaf).due_for_a_round().len()).sum();
+        let (mut free, mut chosen) = (width(effort).saturating_sub(busy), vec![]);
+        for leaf in open {
+            let tip = tip_mut(leaf);
+            if free > 0 && has_budget && tip.only_lags() {
+                (tip.state, self.spent) = (State::Loose(CASES_FEWEST_ROUNDS[0]), self.spent + 1);
             }
-            let least = worst.urgency() / tries.max(3) as f64;
-            let is_due = |tip: &Tip| tip.urgency() >= least && tip.gap > goal.much && tip.can_be_split();
-            open.retain(|leaf| !tip(leaf).is_loose() && is_due(tip(leaf)));
-            open.truncate(tries.min(room));
-            if open.first().is_some_and(|leaf| tip(leaf).relaxation.has_taps()) {
-                let before = effort.spent();
-                screen(open.iter_mut().map(|leaf| tip_mut(leaf)).collect(), goal, effort);
-                quota.spend(effort.spent() - before);
-                self.spent += (effort.spent() - before) / (2 * tries) as u64;
-                if tip(open[0]).trials.is_empty() {
-                    return false;
-                }
-            } else if !begin_trials(&mut open, tries, effort) {
-                return false;
+            let tries = if tip.is_screening || !tip.is_loose() && tip.trials.is_empty() && is_due(tip) {
+                tip.tries()[0].saturating_sub(tip.trials.len()).min(free.div_ceil(2))
+            } else {
+                0
+            };
+            if tries > 0 || tip.is_loose() && free > 0 || !tip.trials.is_empty() && !tip.is_screening {
+                free = free.saturating_sub(2 * tries + usize::from(tip.is_loose()));
+                chosen.push((leaf, tries));
             }
         }
-        let (loose, before) = (loose_sides(&mut open), effort.spent());
-        let sides = loose.len();
-        tighten_all(loose, goal, quota, effort);
-        self.spent += (effort.spent() - before) / sides.div_ceil(2).max(1) as u64;
-        if loose_sides(&mut open).is_empty() {
-            let has_split = Vec::from_iter(open.into_iter().map(|leaf| split(leaf, goal)));
-            self.failures += u32::from(!has_split[0]);
+        let starters = chosen.iter().filter(|it| it.1 > 0).count();
+        for (index, (leaf, tries)) in chosen.iter_mut().filter(|it| it.1 > 0).enumerate() {
+            let spare = (free / 2).saturating_sub(index).div_ceil(starters);
+            *tries = (*tries + spare).min(tip(leaf).tries()[1]);
         }
-        true
-    }
-}
-
-/// Shares so many `tries` among the leaves, unless the first has none to make.
-fn begin_trials(leaves: &mut [&mut Case<Tip>], tries: usize, effort: &mut Effort) -> bool {
-    let count = leaves.len();
-    let candidates = effort.share(leaves.iter().enumerate(), |(index, leaf), _| {
-        let vertices = tip(leaf)
-            .relaxation
-            .most_at_stake(&tip(leaf).tried, (tries - index).div_ceil(count).min(CASES_MOST_TRIES_AT_ONCE));
-        Vec::from_iter(vertices.into_iter().map(|vertex| (index, vertex)))
-    });
-    if candidates.first().is_none_or(Vec::is_empty) {
-        return false;
-    }
-    let trials = effort.share(candidates.concat(), |(index, vertex), _| {
-        (index, (vertex, [false, true].map(|with| tip(leaves[index]).side(vertex, with))))
-    });
-    trials.into_iter().for_each(|(index, trial)| tip_mut(leaves[index]).trials.push(trial));
-    true
-}
-
-fn loose_sides<'a>(leaves: &'a mut [&mut Case<Tip>]) -> Vec<&'a mut Tip> {
-    let trials = leaves.iter_mut().flat_map(|leaf| &mut tip_mut(leaf).trials);
-    trials.flat_map(|trial| &mut trial.1).filter(|side| side.is_loose()).collect()
-}
-
-/// By the best of its trials, if any has gained enough.
-fn split(leaf: &mut Case<Tip>, goal: Goal) -> bool {
-    let (tip, mut best) = (tip_mut(leaf), None::<(f64, Vertex, _)>);
-    for (vertex, sides) in std::mem::take(&mut tip.trials) {
-        match tip.merit(&sides, goal) {
-            Some(merit) if best.as_ref().is_none_or(|best| best.0 < merit) => {
-                best = Some((merit, vertex, sides))
-            }
-            Some(_) => {}
-            None => tip.give_up(vertex, &sides),
+        let starters = chosen.iter_mut().filter(|it| it.1 > 0);
+        effort.share(starters, |(leaf, tries), effort| tip_mut(leaf).begin_trials(*tries, goal, effort));
+        let mut chosen = Vec::from_iter(chosen.into_iter().map(|it| it.0));
+        let is_spent = |leaf: &&mut Case<Tip>| !tip(leaf).is_loose() && tip(leaf).trials.is_empty();
+        // The worst has nothing left to try.
+        if chosen.first().is_some_and(is_spent) {
+            self.failures = CASES_MOST_FAILURES;
         }
+        chosen.retain(|leaf| !is_spent(leaf));
+        chosen
     }
-    best.map(|(_, vertex, sides)| *leaf = Case::Split(vertex, sides.map(Case::Leaf).into())).is_some()
 }
 
 /// The leaves that are still open.

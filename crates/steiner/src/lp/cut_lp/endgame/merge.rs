@@ -5,29 +5,38 @@
 
 use super::whole::{Search, Start, Whole};
 use crate::lp::cases::{Case, Cases, Decisions, Leaf, Lemma};
+use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
-use crate::tuning::{CASES_BLOCKING_SHARE, CASES_MOST_DEPTH};
+use crate::tuning::{CASES_BLOCKING_SHARE, CASES_MERGED_SHARE, CASES_MOST_DEPTH, CASES_MOST_LEMMAS};
 
 impl Whole {
     /// Two searches can hold the two ends of one choice, and each then finds a way that the other has priced.
-    /// Each of the `idle` ones comes with its rival.
+    /// Each of the `idle` ones comes with such a way.
     pub(super) fn merge(&mut self, idle: &[(usize, Vec<(Arc, f64)>)]) {
-        let Self { relaxation, searches, lemmas, .. } = self;
-        let pair = |(own, rival): &(usize, Vec<_>)| {
-            let fits =
-                |other: &Search| searches[*own].cases.depth() + other.cases.depth() <= CASES_MOST_DEPTH;
-            let others = searches.iter().enumerate().filter(|other| other.0 != *own && fits(other.1));
-            let excesses =
-                others.map(|(other, search)| (search.cases.excess(rival, &relaxation.aim).abs(), other));
-            let (excess, other) = excesses.max_by(|a, b| a.0.total_cmp(&b.0))?;
-            (excess > CASES_BLOCKING_SHARE * searches[*own].last_gap).then_some([*own, other])
-        };
-        let Some([own, other]) = idle.iter().find_map(pair) else { return };
-        let other_search = searches.remove(other);
-        let own = &mut searches[own - usize::from(other < own)];
-        tracing::trace!(own = own.core.len(), other = other_search.core.len(), "merged");
-        own.take_as_lemma(&other_search, lemmas.len(), &relaxation.aim);
-        lemmas.push(other_search);
+        let Self { relaxation: CutLp { aim, .. }, searches, lemmas, .. } = self;
+        let mut left = Vec::from_iter(std::mem::take(searches).into_iter().map(Some));
+        for (own, values) in idle {
+            let Some(search) = &left[*own] else { continue };
+            let others = left.iter().enumerate().filter_map(|(index, other)| Some((index, other.as_ref()?)));
+            let others = others.filter(|other| other.0 != *own && lemmas.len() < CASES_MOST_LEMMAS);
+            let excesses = others.map(|(index, other)| (other.cases.excess(values, aim).abs(), index));
+            let Some((excess, index)) = excesses.max_by(|a, b| a.0.total_cmp(&b.0)) else { continue };
+            // The gap that the other still has would have to be closed in each leaf.
+            let gap = search.last_gap;
+            let is_due = |other: &mut Search| {
+                other.last_gap < CASES_MERGED_SHARE * gap
+                    || other.last_gap <= gap && idle.iter().any(|it| it.0 == index)
+            };
+            let Some(other) =
+                left[index].take_if(|other| excess > CASES_BLOCKING_SHARE * gap && is_due(other))
+            else {
+                continue;
+            };
+            tracing::trace!(gap, other = other.last_gap, excess, "merged");
+            left[*own].iter_mut().for_each(|search| search.take_as_lemma(&other, lemmas.len(), aim));
+            lemmas.push(other);
+        }
+        searches.extend(left.into_iter().flatten());
     }
 
     /// Each leaf that is blocked gets the splits of the lemma that blocks it most.
@@ -38,7 +47,9 @@ impl Whole {
             let (arcs, aim) = (&search.cases.arcs, &*relaxation.aim);
             let pairs = search.pairs().graft(&mut vec![], &mut |(leaf, start), path| {
                 let weight = |lemma: &&Lemma| lemmas[lemma.number].weight(arcs, &start.values, aim).to_bits();
-                match leaf.lemmas.iter().filter(|_| start.is_blocked).max_by_key(weight) {
+                let fits =
+                    |lemma: &&Lemma| path.len() + lemma.cases.search.after(path).depth() <= CASES_MOST_DEPTH;
+                match leaf.lemmas.iter().filter(|lemma| start.is_blocked && fits(lemma)).max_by_key(weight) {
                     Some(lemma) => unfolded((leaf, start), path, (lemma, &lemmas[lemma.number]), arcs, aim),
                     None => Case::Leaf((leaf.clone(), start.clone())),
                 }
@@ -73,7 +84,7 @@ impl Search {
 
     fn take_as_lemma(&mut self, other: &Self, number: usize, aim: &[bool]) {
         let (arcs, lemma) =
-            (union(&self.cases.arcs, &other.cases.arcs), Lemma::new(number, other.cases.clone()));
+            (union(&self.cases.arcs, &other.cases.arcs), Lemma { number, cases: other.cases.clone() });
         let mut charges = vec![0.0; arcs.len()];
         for cases in [&self.cases, &other.cases] {
             ranks(&cases.arcs, &arcs).zip(&cases.charges).for_each(|(rank, charge)| charges[rank] += charge);
@@ -81,7 +92,9 @@ impl Search {
         for start in self.starts.leaves_mut() {
             let mut values = Vec::from_iter(arcs.iter().map(|&arc| f32::from(aim[arc as usize])));
             ranks(&self.cases.arcs, &arcs).zip(&start.values).for_each(|(rank, &value)| values[rank] = value);
-            let is_open = |gap: f64| gap > self.last_gap / 2.0;
+            let is_open = |gap: f64| {
+                gap > self.last_gap / 4.0 && other.weight(&arcs, &values, aim) > CASES_BLOCKING_SHARE * gap
+            };
             start.is_blocked = start.settled_at.is_some_and(is_open);
             (start.values, start.tried) = (values, vec![]);
         }
@@ -128,4 +141,19 @@ fn union(one: &[u32], other: &[u32]) -> Vec<u32> {
 fn ranks(some: &[Arc], all: &[Arc]) -> impl Iterator<Item = usize> {
     let mut all = all.iter().enumerate();
     some.iter().map(move |arc| all.find(|it| it.1 == arc).expect("a search has its lemmas' arcs").0)
+}
+
+#[cfg(test)]
+impl super::Endgame {
+    /// Merges the last two searches, if there are two, and unfolds every leaf that is so many after the last.
+    pub fn merge_any(&mut self, period: usize) -> bool {
+        let Whole { relaxation, searches, lemmas, .. } = &mut self.whole;
+        let [.., own, other] = &mut searches[..] else { return false };
+        own.take_as_lemma(other, lemmas.len(), &relaxation.aim);
+        own.starts.leaves_mut().into_iter().step_by(period).for_each(|start| start.is_blocked = true);
+        lemmas.extend(searches.pop());
+        self.whole.unfold();
+        self.whole.pay_searches();
+        true
+    }
 }

@@ -13,12 +13,12 @@ mod paused_tips;
 mod plan;
 mod polish;
 mod quota;
-mod screening;
 mod small;
 mod stakes;
 mod standing;
 mod survey;
 mod tips;
+mod trials;
 mod visit;
 mod whole;
 
@@ -48,6 +48,8 @@ pub struct Endgame {
     /// The cost of the tree that it aims at, and the gap to that after each pass.
     cost: Cost,
     gaps: Vec<f64>,
+    /// Whether the last pass has added leaves.
+    has_split: bool,
     /// While one is under way, the whole stays as it is.
     pass: Option<Pass>,
     /// Where the last pass leaves a better tree to be sought, and the work that has earned that.
@@ -85,6 +87,7 @@ impl Endgame {
             whole: Whole::new(relaxation),
             cost: Cost::MAX,
             gaps: vec![],
+            has_split: false,
             pass: None,
             rivals: None,
             work: 0,
@@ -118,7 +121,7 @@ impl Endgame {
     }
 
     fn begin_pass(&mut self, dearest: Cost, effort: &mut Effort) -> Pass {
-        let (allowed, idle) = (self.allowed(dearest), self.idle_passes());
+        let (allowed, idle) = (self.allowed(dearest), self.idle_passes().min(ENDGAME_MOST_IDLE_PASSES[0]));
         let Survey { gap, cores, .. } = self.survey(allowed, PLACE_HOPS + idle, effort);
         self.whole.relaxation.round_values();
         let (edges, count) = (self.whole.relaxation.digraph.edge_count() as u64, cores.len().max(1) as f64);
@@ -126,12 +129,17 @@ impl Endgame {
         let budget = (CASES_WORK_PER_EDGE * edges).max(CASES_LEAST_WORK);
         let budget = budget * if self.whole.relaxation.has_taps() { STREETS_CASES_WORK_FACTOR } else { 1 };
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
-        Pass::new(cores, Goal { much, little, budget: budget * u64::from(u32::from(!self.is_wide()) + idle) })
+        Pass::new(
+            cores,
+            Goal { much, little, budget: budget * u64::from(u32::from(!self.is_wide()) + idle), rounds: 1 },
+        )
     }
 
     fn end_pass(&mut self, pass: Pass, effort: &mut Effort) {
         let (merges, places, before) = (self.whole.lemmas.len(), pass.cores.len(), self.gap());
+        let leaves = self.whole.leaf_count();
         self.rivals = self.whole.take_in(pass.outcomes(), effort);
+        self.has_split = self.whole.leaf_count() > leaves;
         // What a merge allows has yet to be tried.
         if self.whole.lemmas.len() > merges {
             self.gaps.clear();
@@ -178,6 +186,16 @@ impl Endgame {
         self.whole.gap()
     }
 
+    #[cfg(test)]
+    pub fn is_in_a_split(&self) -> bool {
+        self.pass.iter().flat_map(|pass| &pass.visits).any(|visit| match visit {
+            pass::Visit::Begun(.., pass::Tips::Own(tips)) => {
+                tips.leaves().iter().any(|tip| !tip.trials.is_empty())
+            }
+            _ => false,
+        })
+    }
+
     /// How many of the last passes have together gained next to nothing.
     fn idle_passes(&self) -> u32 {
         let leaves = if self.whole.is_cutting_a_city() { CELL_DUE_LEAVES } else { ENDGAME_IDLE_LEAVES };
@@ -192,16 +210,19 @@ impl Endgame {
         self.whole.relaxation.share_of(self.gap(), self.cost) > ENDGAME_WIDE_GAP
     }
 
-    /// To give up a city's searches costs minutes.
-    fn most_idle_passes(&self) -> u32 {
+    /// To give up a city's searches costs minutes, and nothing better follows. So they go on for as long as they can split.
+    fn has_stalled(&self) -> bool {
         let searched = self.whole.searches.iter().map(|search| search.core.len()).sum::<usize>();
-        let is_city = self.whole.relaxation.has_taps() && searched > CELL_MOST_ROWS;
-        ENDGAME_MOST_IDLE_PASSES[usize::from(self.is_wide())] * if is_city { 2 } else { 1 }
+        let most = ENDGAME_MOST_IDLE_PASSES[usize::from(self.is_wide())];
+        match self.whole.relaxation.has_taps() && searched > CELL_MOST_ROWS {
+            true => self.idle_passes() >= 2 * most && !self.has_split,
+            false => self.idle_passes() >= most,
+        }
     }
 
     /// Whether it seems to have closed the root, or has stalled.
     pub fn is_over(&self, dearest: Cost) -> bool {
-        self.gap() < ENDGAME_CLOSED * self.allowed(dearest) || self.idle_passes() >= self.most_idle_passes()
+        self.gap() < ENDGAME_CLOSED * self.allowed(dearest) || self.has_stalled()
     }
 
     /// As [`CutLp::evaluate`], for the LP that it was copied from, which has not changed since.

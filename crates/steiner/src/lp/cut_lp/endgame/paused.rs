@@ -28,6 +28,7 @@ pub(in crate::lp::cut_lp) struct PausedEndgame {
     sets: [Vec<u32>; 3],
     cost: Cost,
     gaps: Vec<f64>,
+    has_split: bool,
     pass: Option<(Vec<Core>, Goal, Vec<PausedVisit>)>,
     /// All, and the likeliest.
     rivals: Option<(PausedLp, Option<PausedLp>)>,
@@ -48,6 +49,7 @@ struct PausedOutcome {
     values: Vec<(Arc, f64)>,
     search: Option<(Option<usize>, PausedSearch)>,
     rival: Vec<(Arc, f64)>,
+    blocked: Option<Vec<(Arc, f64)>>,
     gap: f64,
     stuck: Vec<u32>,
     ties: Vec<Vertex>,
@@ -69,7 +71,10 @@ struct PausedSearch {
 }
 
 impl PausedEndgame {
-    pub fn new(Endgame { whole, cost, gaps, pass, rivals, work }: &Endgame, table: &mut RowTable) -> Self {
+    pub fn new(
+        Endgame { whole, cost, gaps, has_split, pass, rivals, work }: &Endgame,
+        table: &mut RowTable,
+    ) -> Self {
         Self {
             relaxation: PausedLp::new(&whole.relaxation, table),
             searches: whole.searches.iter().map(|search| PausedSearch::new(search, table)).collect(),
@@ -79,6 +84,7 @@ impl PausedEndgame {
             lemmas: whole.lemmas.iter().map(|lemma| PausedSearch::new(lemma, table)).collect(),
             cost: *cost,
             gaps: gaps.clone(),
+            has_split: *has_split,
             pass: pass.as_ref().map(|Pass { cores, goal, visits }| {
                 (cores.clone(), *goal, visits.iter().map(|visit| PausedVisit::new(visit, table)).collect())
             }),
@@ -90,7 +96,20 @@ impl PausedEndgame {
     }
 
     pub fn resume(self, original: &CutLp, table: &[Row]) -> Endgame {
-        let Self { relaxation, searches, has_passed, stuck, sets, cost, gaps, pass, rivals, work, .. } = self;
+        let Self {
+            relaxation,
+            searches,
+            has_passed,
+            stuck,
+            sets,
+            cost,
+            gaps,
+            has_split,
+            pass,
+            rivals,
+            work,
+            ..
+        } = self;
         let (blank, mut lemmas) = (Whole::new(original), vec![]);
         for lemma in self.lemmas {
             lemmas.push(lemma.resume(table, &lemmas));
@@ -117,7 +136,7 @@ impl PausedEndgame {
         let rival = |paused: PausedLp| paused.resume(whole.relaxation.without_rows(), table);
         let rivals =
             rivals.map(|(all, likeliest)| Rivals { all: rival(all), likeliest: likeliest.map(rival) });
-        Endgame { whole, cost, gaps, pass, rivals, work }
+        Endgame { whole, cost, gaps, has_split, pass, rivals, work }
     }
 }
 
@@ -137,6 +156,7 @@ impl PausedVisit {
                 values: outcome.values.clone(),
                 search: outcome.search.as_ref().map(|(old, search)| (*old, PausedSearch::new(search, table))),
                 rival: outcome.rival.clone(),
+                blocked: outcome.blocked.clone(),
                 gap: outcome.gap,
                 stuck: outcome.stuck.clone(),
                 ties: outcome.ties.clone(),
@@ -149,10 +169,13 @@ impl PausedVisit {
             Self::Due => Visit::Due,
             Self::Begun(place, deepening, tips) => Visit::Begun(place, deepening, Tips::Saved(tips)),
             Self::Ended(outcome) => {
-                let PausedOutcome { changes, new_rows, values, search, rival, gap, stuck, ties } = *outcome;
+                let PausedOutcome { changes, new_rows, values, search, rival, blocked, gap, stuck, ties } =
+                    *outcome;
                 let (new_rows, search) =
                     (new_rows.rows(table), search.map(|(old, search)| (old, search.resume(table, lemmas))));
-                Visit::Ended(Outcome { changes, new_rows, values, search, rival, gap, stuck, ties }.into())
+                Visit::Ended(
+                    Outcome { changes, new_rows, values, search, rival, blocked, gap, stuck, ties }.into(),
+                )
             }
         }
     }

@@ -26,6 +26,7 @@ struct PausedTip {
     was_rival: bool,
     tightening: Option<(PausedLp, Rounds)>,
     trials: Vec<(Vertex, [PausedTip; 2])>,
+    is_screening: bool,
 }
 
 impl PausedTips {
@@ -48,7 +49,7 @@ impl PausedTips {
 
 impl PausedTip {
     fn new(tip: &Tip, table: &mut RowTable) -> Self {
-        let Tip { gap, guess, state, was_rival, .. } = *tip;
+        let Tip { gap, guess, state, was_rival, is_screening, .. } = *tip;
         let (relaxation, tried) =
             (PausedLp::new(&tip.relaxation, table), tip.tried.iter().copied().collect());
         let tightening = tip.tightening.as_deref().map(|(own, rounds)| (PausedLp::new(own, table), *rounds));
@@ -65,12 +66,24 @@ impl PausedTip {
             was_rival,
             tightening,
             trials,
+            is_screening,
         }
     }
 
     /// `blank` has this leaf's decisions, and has yet to pay for its lemmas.
     fn resume(self, mut blank: CutLp, depth: u32, table: &[Row]) -> Tip {
-        let Self { relaxation, lemmas, gap, guess, tried, state, was_rival, tightening, trials } = self;
+        let Self {
+            relaxation,
+            lemmas,
+            gap,
+            guess,
+            tried,
+            state,
+            was_rival,
+            tightening,
+            trials,
+            is_screening,
+        } = self;
         let trial = |(vertex, [without, with]): (Vertex, [Self; 2])| {
             let side = |(side, included): (Self, bool)| {
                 let mut blank = blank.clone();
@@ -83,6 +96,18 @@ impl PausedTip {
         lemmas.iter().for_each(|lemmas| blank.pay_for(lemmas));
         let tightening = tightening.map(|(own, rounds)| (own.resume(blank.clone(), table), rounds).into());
         let (relaxation, tried) = (relaxation.resume(blank, table), tried.into_iter().collect());
-        Tip { relaxation, lemmas, gap, guess, tried, depth, state, was_rival, tightening, trials }
+        Tip {
+            relaxation,
+            lemmas,
+            gap,
+            guess,
+            tried,
+            depth,
+            state,
+            was_rival,
+            tightening,
+            trials,
+            is_screening,
+        }
     }
 }

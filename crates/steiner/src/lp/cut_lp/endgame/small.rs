@@ -101,7 +101,7 @@ impl<'a> Small<'a> {
             charges[names.own_arc(arc as Arc) as usize] += charge;
         }
         let gap = numbers.iter().map(|&number| whole.lemmas[number].gap(&whole.relaxation.aim)).sum();
-        Some(Lemmas { numbers, charges, gap, depth: leaf.depth_of_lemmas() })
+        Some(Lemmas { numbers, charges, gap })
     }
 
     /// It has the rows that have been `dealt` to the place. Its own are among those given, from the `first` on.

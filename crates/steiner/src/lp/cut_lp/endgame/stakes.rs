@@ -38,7 +38,13 @@ impl CutLp {
     }
 
     /// So many fractional vertices with the dearest edges and the largest zero-half duals around it, near to the gap.
-    pub(super) fn most_at_stake(&self, tried: &FxHashSet<Vertex>, count: usize) -> Vec<Vertex> {
+    /// They are unlike those already `chosen`.
+    pub(super) fn most_at_stake(
+        &self,
+        tried: &FxHashSet<Vertex>,
+        count: usize,
+        mut chosen: Vec<Vertex>,
+    ) -> Vec<Vertex> {
         let (digraph, duals, nearness) = (&self.digraph, self.zero_half_duals(), self.nearness_to_gap());
         let is_open = |vertex: &Vertex| {
             !(digraph.required[*vertex as usize]
@@ -51,7 +57,7 @@ impl CutLp {
             .vertices()
             .filter(is_open)
             .map(|vertex| (self.stake(vertex, &duals) * nearness[vertex as usize], vertex));
-        let (mut stakes, mut chosen) = (Vec::from_iter(stakes), Vec::<Vertex>::new());
+        let (mut stakes, known) = (Vec::from_iter(stakes), chosen.len());
         stakes.sort_by(|a, b| b.0.total_cmp(&a.0));
         // Vertices with the same value mostly stand for the same choice.
         let doubt = |vertex: Vertex| (self.inflow(vertex) - 0.5).abs();
@@ -59,12 +65,12 @@ impl CutLp {
             for &(_, vertex) in &stakes {
                 let is_apart =
                     |&other: &Vertex| other != vertex && (doubt(vertex) - doubt(other)).abs() >= least;
-                if chosen.len() < count && chosen.iter().all(is_apart) {
+                if chosen.len() < known + count && chosen.iter().all(is_apart) {
                     chosen.push(vertex);
                 }
             }
         }
-        chosen
+        chosen.split_off(known)
     }
 
     /// The cost of the edges around a vertex that are in doubt, and their [`CutLp::zero_half_duals`].

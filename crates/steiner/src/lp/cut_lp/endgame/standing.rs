@@ -29,9 +29,12 @@ impl Standing {
         self.places.iter().map(Arc::as_ref).collect()
     }
 
-    /// Those of all its searches' leaves.
+    /// Those of all the leaves of its searches and their lemmas.
     pub fn priced_rows(&self) -> usize {
-        self.places.iter().flat_map(|place| place.rows()).filter(|row| row.dual > 0.0).count()
+        let mut lemmas = vec![];
+        self.places.iter().for_each(|place| place.gather_lemmas(&mut lemmas));
+        let all = self.places.iter().chain(lemmas.into_iter().map(|lemma| &lemma.cases));
+        all.flat_map(|cases| cases.rows()).filter(|row| row.dual > 0.0).count()
     }
 
     pub fn dual(&self, graph: &Graph, original: &CutLp, dearest: Cost) -> ExactDual {

@@ -69,6 +69,8 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
     let (stuck, mut all_stuck) = (Vec::from_iter(stuck), ground.no_edges());
     stuck.iter().flatten().for_each(|&edge| _ = all_stuck.insert(edge));
     for edges in ground.parts(&near.list, &stuck) {
+        let gap = edges.iter().map(|&edge| terms[edge as usize]).sum::<f64>();
+        let is_stuck = edges.iter().any(|&edge| all_stuck.has(edge));
         let within = edges.iter().filter(|edge| differs(edge)).map(|&edge| homes[edge as usize]).min();
         let is_small_beside =
             |search: &Search| edges.len() as f64 <= CASES_MOST_GROWTH * search.core.len() as f64;
@@ -80,7 +82,6 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
                     .filter(|&&edge| all_stuck.has(edge))
                     .flat_map(|edge| [2 * edge, 2 * edge + 1]);
                 let stuck = Vec::from_iter(arcs.map(|arc| (arc, ledger.values[arc as usize])));
-                let gap = edges.iter().map(|&edge| terms[edge as usize]).sum::<f64>();
                 let excesses =
                     whole.searches.iter().map(|search| search.cases.excess(&stuck, ledger.aim)).zip(0..);
                 Some(excesses.filter(|it| it.0 > gap.abs() / 2.0).max_by(|a, b| a.0.total_cmp(&b.0))?.1)
@@ -89,6 +90,7 @@ fn cores(whole: &Whole, ledger: &Ledger, terms: &[f64], hops: u32) -> Vec<Core> 
             let size = cores[home as usize].edges.len();
             !whole.relaxation.has_taps()
                 || 10 * edges.len() <= size
+                || edges.len() < CELL_MOST_ROWS && is_stuck && cores[home as usize].gap < gap
                 || size + edges.len() < 2 * CELL_MOST_ROWS
         };
         match home.filter(has_room) {

@@ -1,16 +1,17 @@
 //! The leaves of a place's search, each with an LP of its own.
 
 use super::quota::Quota;
+use super::trials::Trial;
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cut_lp::CutLp;
 use crate::lp::cut_lp::state::Round;
 use crate::lp::place::for_each_chain;
 use crate::tuning::{
-    CASES_BLOCKING_SHARE, CASES_FEWEST_ROUNDS, CASES_LEAST_GAIN, CASES_MOST_DEPTH, CASES_MOST_ROUNDS,
-    CASES_OWN_SHARES, CASES_ROUND_LEAVES, CELL_MOST_ROWS, CLOSING_PERIOD, CLOSING_SHARE,
-    CLOSING_WORK_PER_ENTRY, LEAST_CREEP, LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP,
-    PLACE_SCALED_DUAL_SHARE, STREETS_CUTTING_LEAVES, STREETS_CUTTING_PATIENCE,
+    CASES_FEWEST_ROUNDS, CASES_LEMMA_SHARE, CASES_MOST_DEPTH, CASES_MOST_ROUNDS, CASES_OWN_SHARES,
+    CASES_ROUND_LEAVES, CELL_MOST_ROWS, CLOSING_PERIOD, CLOSING_SHARE, CLOSING_WORK_PER_ENTRY, LEAST_CREEP,
+    LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE, STREETS_CALM_ROWS,
+    STREETS_COOLING, STREETS_CUTTING_LEAVES, STREETS_CUTTING_PATIENCE, STREETS_LAGGING_SHARE,
 };
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
@@ -31,8 +32,9 @@ pub(super) struct Tip {
     pub was_rival: bool,
     /// If it has paused between two rounds: the LP of the last, which may have a worse bound, and how far they have come.
     pub tightening: Option<Box<(CutLp, Rounds)>>,
-    /// The splits that are being tried, each with its side without the vertex first.
-    pub trials: Vec<(Vertex, [Tip; 2])>,
+    /// The splits that are being tried, and whether it has yet to choose among them by their first rounds.
+    pub trials: Vec<Trial>,
+    pub is_screening: bool,
 }
 
 /// The searches that a leaf takes as they are.
@@ -42,7 +44,6 @@ pub(super) struct Lemmas {
     /// What they take from each arc, and their term of the gap.
     pub charges: Vec<f64>,
     pub gap: f64,
-    pub depth: usize,
 }
 
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
@@ -72,6 +73,8 @@ pub(super) struct Goal {
     pub little: f64,
     /// No split is tried once they have taken this work.
     pub budget: u64,
+    /// Those that a leaf has in one step.
+    pub rounds: u32,
 }
 
 impl Tip {
@@ -80,7 +83,19 @@ impl Tip {
         let ([gap, guess], state) =
             (relaxation.gaps(lemmas.as_deref()), State::Loose(CASES_FEWEST_ROUNDS[1]));
         let (tried, tightening, trials) = Default::default();
-        Self { gap, guess, relaxation, lemmas, tried, depth, state, was_rival: false, tightening, trials }
+        Self {
+            gap,
+            guess,
+            relaxation,
+            lemmas,
+            tried,
+            depth,
+            state,
+            was_rival: false,
+            tightening,
+            trials,
+            is_screening: false,
+        }
     }
 
     /// Whether its lemmas account for much of its gap. No split would then gain as much as theirs.
@@ -90,12 +105,11 @@ impl Tip {
         };
         let more = |(arc, charge): (usize, &f64)| charge * (values[arc] - f64::from(aim[arc]));
         let excess: f64 = lemmas.charges.iter().enumerate().map(more).sum();
-        self.state == State::Settled && excess.abs() + lemmas.gap > CASES_BLOCKING_SHARE * self.guess
+        self.state == State::Settled && excess.abs() + lemmas.gap > CASES_LEMMA_SHARE * self.guess
     }
 
     pub fn can_be_split(&self) -> bool {
-        let below = self.lemmas.as_ref().map_or(0, |lemmas| lemmas.depth);
-        self.depth as usize + below < CASES_MOST_DEPTH && !self.is_blocked()
+        (self.depth as usize) < CASES_MOST_DEPTH
     }
 
     pub fn is_loose(&self) -> bool {
@@ -112,34 +126,20 @@ impl Tip {
         if self.state == State::Settled { self.guess } else { self.gap }
     }
 
-    pub fn side(&self, vertex: Vertex, included: bool) -> Self {
-        let mut side = self.relaxation.clone();
-        side.decide(vertex, included);
-        Self::new(side, self.lemmas.clone(), self.depth + 1)
+    /// Whether it has used up its rounds, and more would gain more than a split. Only drops take so many.
+    pub fn only_lags(&self) -> bool {
+        self.state == State::Lagging
+            && self.trials.is_empty()
+            && self.relaxation.has_taps()
+            && self.guess < STREETS_LAGGING_SHARE * self.gap
     }
 
-    /// The product of what the `sides` gain, if either gains enough.
-    pub fn merit(&self, sides: &[Self; 2], goal: Goal) -> Option<f64> {
-        let gain =
-            |side: &Self| if side.gap <= goal.little { 1.0 } else { (self.guess - side.guess) / self.gap };
-        let [one, other] = sides.each_ref().map(|side| gain(side).clamp(CASES_LEAST_GAIN / 2.0, 1.0));
-        let both_gain = self.relaxation.has_long_chains() && one.min(other) > CASES_LEAST_GAIN / 2.0;
-        (both_gain || one.max(other) > CASES_LEAST_GAIN).then_some(one * other)
+    /// Those that it has had, while it is loose.
+    pub fn rounds(&self) -> u32 {
+        self.tightening.as_ref().map_or(0, |paused| paused.1.count)
     }
 
-    /// The `sides` of this vertex have gained too little. Whatever goes with it is part of the same tie.
-    pub fn give_up(&mut self, vertex: Vertex, sides: &[Self; 2]) {
-        self.tried.extend(Self::going_along(sides).chain([vertex]));
-    }
-
-    /// The vertices that one side has and the other lacks, as of their latest rounds.
-    pub fn going_along(sides: &[Self; 2]) -> impl Iterator<Item = Vertex> {
-        let [without, with] =
-            sides.each_ref().map(|it| it.tightening.as_ref().map_or(&it.relaxation, |it| &it.0));
-        with.digraph.vertices().filter(move |&other| (with.inflow(other) - without.inflow(other)).abs() > 0.8)
-    }
-
-    /// It stays loose if the `quota` is used up first, which is after one round at the soonest.
+    /// It pauses after its first round, and then after each so many as the `goal` says, or once the `quota` is used up.
     pub fn tighten(&mut self, goal: Goal, quota: &Quota, effort: &mut Effort) {
         let State::Loose(fewest) = self.state else { return };
         let first = Rounds { count: 0, least: self.gap, last: [self.gap, self.guess], mark: (0, self.guess) };
@@ -149,20 +149,29 @@ impl Tip {
         self.state = loop {
             if rounds.count == CASES_MOST_ROUNDS || self.gap <= goal.little || effort.interrupted() {
                 break State::Lagging;
-            } else if rounds.count > begun && quota.is_used_up() {
+            } else if rounds.count > begun
+                && (begun == 0 || rounds.count >= begun + goal.rounds || quota.is_used_up())
+            {
                 self.tightening = Some((own, rounds).into());
                 return;
             }
             let (Rounds { count, least, last: [gap, before], .. }, spent) = (rounds, effort.spent());
             let scale = least / own.steps.typical_dual;
             own.creep = (PLACE_SCALED_CREEP * scale).min(own.creep).clamp(LEAST_CREEP, LP_SMALL_CREEP);
-            let most = (PLACE_SCALED_DUAL_SHARE * scale).min(1.0);
+            // The duals' noise adds up over the rows, and must stay well below the gap.
+            let calm = if own.has_taps() { STREETS_CALM_ROWS / own.rows.len() as f64 } else { 1.0 };
+            let most = (PLACE_SCALED_DUAL_SHARE * scale * calm.min(1.0)).min(1.0);
             own.steps.dual_share = own.steps.dual_share.min(most).max(most / PLACE_DUAL_SHARE_RANGE);
-            own.wants_zero_half = own.allows_zero_half && before > gap / 10.0;
+            // A side's first search for cuts is on its parent's values.
+            own.wants_zero_half = own.allows_zero_half
+                && before > gap / 10.0
+                && (count > 0 || !own.has_taps() || self.depth == 0);
             // New rows would only renew the lag of a leaf that is about to close, and long steps its noise.
             if own.has_long_chains() && before < CLOSING_SHARE * gap && count % CLOSING_PERIOD != 0 {
                 own.round = Round::Separated(CLOSING_WORK_PER_ENTRY * own.size() as u64);
                 own.steps.dual_share /= 2.0;
+            } else if own.has_taps() && before < CLOSING_SHARE * gap && count > 0 {
+                own.steps.dual_share *= STREETS_COOLING;
             }
             own.improve(effort);
             quota.spend(effort.spent() - spent);

@@ -12,8 +12,8 @@ use crate::lp::digraph::Arc;
 use crate::lp::place::{Set, for_each_chain};
 use crate::lp::row::Row;
 use crate::tuning::{
-    CASES_MOST_UNRIPE_ROWS, CASES_MOST_UNRIPE_ROWS_OF_A_REACH, CASES_TOLERANCE, CELL_MOST_ROWS,
-    ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE, STREETS_CASES_TOLERANCE,
+    CASES_LEANING_SHARE, CASES_MOST_UNRIPE_ROWS, CASES_MOST_UNRIPE_ROWS_OF_A_REACH, CASES_TOLERANCE,
+    CELL_MOST_ROWS, ENDGAME_IDLE_LEAVES, PLACE_TOLERANCE, STREETS_CASES_TOLERANCE,
 };
 use rustc_hash::FxHashMap;
 
@@ -61,7 +61,24 @@ impl Small<'_> {
         effort: &mut Effort,
     ) -> bool {
         let budget = if self.may_split(goal) { goal.budget } else { 0 };
-        deepening.step(tips, Goal { budget, ..goal }, quota, effort)
+        deepening.step(
+            tips,
+            |tip| tip.is_blocked() || self.leans_on_another(tip),
+            Goal { budget, ..goal },
+            quota,
+            effort,
+        )
+    }
+
+    /// Whether a leaf has its gap only at the costs that another search has left.
+    fn leans_on_another(&self, tip: &Tip) -> bool {
+        let Self { whole, place, .. } = self;
+        tip.state == State::Settled && tip.depth > 0 && !whole.searches.is_empty() && {
+            let values = self.differences(&tip.relaxation);
+            let others = (0..).zip(&whole.searches).filter(|other| Some(other.0) != place.core.search);
+            let mut excesses = others.map(|other| other.1.cases.excess(&values, &whole.relaxation.aim));
+            excesses.any(|excess| excess.abs() > CASES_LEANING_SHARE * tip.gap)
+        }
     }
 
     pub fn end_visit(self, mut tips: Case<Tip>, goal: Goal, effort: &mut Effort) -> Outcome {
@@ -71,6 +88,10 @@ impl Small<'_> {
             let (rows, core, leaves) = (place.rows.len(), place.core.edges.len(), leaves.len());
             tracing::trace!(rows, core, first = place.core.gap, last = gap, leaves, "place");
         }
+        let worst = leaves.into_iter().max_by(|a, b| a.urgency().total_cmp(&b.urgency()));
+        let blocked =
+            worst.filter(|tip| tip.gap > goal.much && !tip.is_blocked() && self.leans_on_another(tip));
+        let blocked = blocked.map(|tip| self.differences(&tip.relaxation));
         let rival = self.differences(&choose_rival(&mut tips, goal.much).relaxation);
         let outcome = match &tips {
             Case::Leaf(tip) if may_split && gap > goal.little.max(place.core.gap / 2.0) => {
@@ -79,7 +100,7 @@ impl Small<'_> {
             Case::Leaf(tip) => self.plain(tip),
             Case::Split(..) => self.with_cases(&tips, gap, goal, effort),
         };
-        Outcome { gap, rival: if gap > goal.much { rival } else { vec![] }, ..outcome }
+        Outcome { gap, blocked, rival: if gap > goal.much { rival } else { vec![] }, ..outcome }
     }
 
     fn differences(&self, own: &CutLp) -> Vec<(Arc, f64)> {

@@ -82,6 +82,8 @@ pub(super) struct Outcome {
     pub search: Option<(Option<usize>, Search)>,
     /// If it is still open, the values of its cheapest case where they differ from the best tree.
     pub rival: Vec<(Arc, f64)>,
+    /// The same for its worst leaf, if another search blocks that.
+    pub blocked: Option<Vec<(Arc, f64)>>,
     pub gap: f64,
     pub stuck: Vec<u32>,
     pub ties: Vec<Vertex>,
@@ -108,7 +110,7 @@ impl Search {
 }
 
 pub(super) fn lemma(lemmas: &[Search], number: usize) -> Lemma {
-    Lemma::new(number, lemmas[number].cases.clone())
+    Lemma { number, cases: lemmas[number].cases.clone() }
 }
 
 impl Whole {
@@ -140,6 +142,10 @@ impl Whole {
             chains: self.relaxation.chains.as_deref(),
             tails: &self.tails,
         }
+    }
+
+    pub fn leaf_count(&self) -> usize {
+        self.searches.iter().map(|search| search.starts.leaves().len()).sum()
     }
 
     pub fn has_cells(&self) -> bool {
@@ -181,19 +187,22 @@ impl Whole {
             (vec![], self.ground().no_edges(), self.ground().no_edges());
         let (relaxation, searches, mut rivals) = (&mut self.relaxation, &mut self.searches, vec![]);
         let mut idle = vec![];
-        for Outcome { changes, new_rows, values, search, rival, gap, stuck, ties } in outcomes {
+        for Outcome { changes, new_rows, values, search, rival, blocked, gap, stuck, ties } in outcomes {
             for (row, change) in changes {
                 let dual = &mut relaxation.rows[row as usize].dual;
                 *dual = (*dual + change).max(0.0);
             }
             relaxation.rows.extend(new_rows);
             values.into_iter().for_each(|(arc, value)| relaxation.values[arc as usize] = value);
-            match search {
-                Some((Some(index), search)) => {
-                    idle.extend((search.idle_visits >= CASES_IDLE_VISITS).then(|| (index, rival.clone())));
-                    searches[index] = search;
+            if let Some((old, search)) = search {
+                let index = old.unwrap_or(searches.len());
+                let values =
+                    blocked.or_else(|| (search.idle_visits >= CASES_IDLE_VISITS).then(|| rival.clone()));
+                idle.extend(values.map(|values| (index, values)));
+                match old {
+                    Some(index) => searches[index] = search,
+                    None => searches.push(search),
                 }
-                new => searches.extend(new.map(|new| new.1)),
             }
             ties.into_iter().for_each(|vertex| _ = self.ties.insert(vertex));
             self.stuck.push(stuck);
