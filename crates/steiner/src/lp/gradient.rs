@@ -11,6 +11,7 @@ use super::chains::Chains;
 use super::digraph::{Arc, Digraph};
 use super::falling::Member;
 use super::focus::Focus;
+use super::matrix::by_length;
 use super::places::{PLACES, Places};
 use super::region::{Column, Lender, Region};
 use super::row::{Row, reduced_costs};
@@ -24,8 +25,8 @@ use crate::tuning::{
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHTS, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, LP_SUPPLE_SHARE,
     LP_SUPPLENESS, MOST_DUAL_SHARE, PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE,
-    SHARD_SIZES, SHARDS_PER_THREAD, STREETS_FEWEST_ITERATIONS, STREETS_LONG_RUNS_CREEP, WORKING_SET_CREEP,
-    WORKING_SET_MARGINS,
+    SHARD_SIZES, SHARDS_PER_THREAD, STREETS_FEWEST_ITERATIONS, STREETS_LONG_RUNS_CREEP,
+    STREETS_RESTING_ROUNDS, STREETS_WORKING_SET_MARGIN, WORKING_SET_CREEP, WORKING_SET_MARGINS,
 };
 use std::sync::OnceLock;
 
@@ -127,11 +128,14 @@ impl Steps {
         values: &[f64],
         thin: f64,
     ) -> Option<WorkingSet> {
-        (chains.are_long() && thin < WORKING_SET_CREEP).then(|| {
+        ((chains.are_long() || chains.has_taps()) && thin < WORKING_SET_CREEP).then(|| {
             let mut reduced = reduced_costs(&digraph.costs, rows);
             reduced.iter_mut().zip(self.frozen_duals()).for_each(|(reduced, paid)| *reduced -= paid);
-            let margin = WORKING_SET_MARGINS[usize::from(!self.frozen.is_empty())] * self.typical_dual;
-            WorkingSet::new(graph, rows, (values, &reduced), [margin, thin])
+            let margin = match chains.has_taps() {
+                true => STREETS_WORKING_SET_MARGIN * self.dual_share.sqrt(),
+                false => WORKING_SET_MARGINS[usize::from(!self.frozen.is_empty())],
+            };
+            WorkingSet::new(graph, rows, (values, &reduced), [margin * self.typical_dual, thin])
         })
     }
 
@@ -159,7 +163,9 @@ impl Steps {
         other_work: u64,
         effort: &mut Effort,
     ) -> Option<Run> {
-        let (regions, awake_size) = self.regions(graph.0, rows, focus, effort);
+        let has_taps = graph.1.is_some_and(Chains::has_taps);
+        let most_idle = if has_taps { STREETS_RESTING_ROUNDS[0] } else { u8::MAX };
+        let (regions, awake_size) = self.regions(graph.0, rows, (focus, most_idle), effort);
         let asleep = focus.map_or(&[][..], |focus| &focus.asleep);
         let Built { mut shards, owners, costs, asleep_size } =
             self.shards(graph, rows, (&regions, asleep), values, thin, effort)?;
@@ -168,9 +174,7 @@ impl Steps {
         let first_work = 30 * work + 8 * (awake_size + asleep_size) as u64;
         let fewest = match focus {
             Some(_) => FOCUS_FEWEST_ITERATIONS,
-            None if graph.1.is_some_and(Chains::has_taps) && thin < STREETS_LONG_RUNS_CREEP => {
-                STREETS_FEWEST_ITERATIONS
-            }
+            None if has_taps && thin < STREETS_LONG_RUNS_CREEP => STREETS_FEWEST_ITERATIONS,
             None => LP_FEWEST_ITERATIONS,
         };
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
@@ -243,10 +247,12 @@ impl Steps {
         &self,
         digraph: &Digraph,
         rows: &[Row],
-        focus: Option<&Focus>,
+        (focus, most_idle): (Option<&Focus>, u8),
         effort: &mut Effort,
     ) -> (Vec<Lot>, usize) {
-        let awake = focus.map_or_else(|| (0..rows.len() as u32).collect(), |focus| focus.awake.clone());
+        let is_awake = |&row: &u32| rows[row as usize].idle < most_idle;
+        let all = || (0..rows.len() as u32).filter(is_awake).collect();
+        let awake = focus.map_or_else(all, |focus| focus.awake.clone());
         let threads = effort.threads();
         let mut for_all = |read: &(dyn Fn(&Row) -> usize + Sync)| {
             let stretches = awake.chunks(effort.stretch(awake.len()).max(SHARD_SIZES[0]));
@@ -281,7 +287,12 @@ impl Steps {
             lots[lot].size += size;
             lot
         });
-        awake.iter().zip(places).for_each(|(&row, place)| lots[lot_of[place as usize]].rows.push(row));
+        // Neighbouring lines then read neighbouring values.
+        let (places, order) = by_length(&Vec::from_iter(0..awake.len() as u32), |at| places[at as usize]);
+        order
+            .into_iter()
+            .zip(places)
+            .for_each(|(at, place)| lots[lot_of[place as usize]].rows.push(awake[at as usize]));
         (lots, nonzeros)
     }
 

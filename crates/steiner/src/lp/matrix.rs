@@ -37,6 +37,8 @@ pub struct Matrix {
     /// Where each block's entries start, and where the last one's end. The blocks of `long_lines` come last.
     starts: Vec<u32>,
     entries: Vec<[u32; LANES]>,
+    /// In their place, if each fits in 16 bits. One load then brings four.
+    packed: Vec<[u64; 2]>,
     /// The lines that are much longer than the others of their block, by the length of what it has no room for.
     long_lines: Vec<u32>,
     /// For each line, where its next entry goes, and where once its block is full. Both count single entries.
@@ -70,7 +72,14 @@ impl Matrix {
             starts.push(end);
         }
         let width = width.next_multiple_of(LANES) as u32;
-        Self { starts, entries: vec![[2 * width; LANES]; end as usize], long_lines, ends, width }
+        Self {
+            starts,
+            entries: vec![[2 * width; LANES]; end as usize],
+            packed: vec![],
+            long_lines,
+            ends,
+            width,
+        }
     }
 
     #[inline]
@@ -86,29 +95,48 @@ impl Matrix {
     }
 
     pub fn size(&self) -> usize {
-        LANES * self.entries.len() + MATRIX_LONG_LINE_COST as usize * self.long_lines.len()
+        LANES * (self.entries.len() + self.packed.len())
+            + MATRIX_LONG_LINE_COST as usize * self.long_lines.len()
     }
 
-    #[inline(always)]
-    fn sums(&self, block: &[u32], vector: &SignedVector) -> Block {
-        let mut sums = [0.0; LANES];
-        let Some(mask) = vector.values.len().checked_sub(1) else { return sums };
-        for indices in &self.entries[block[0] as usize..block[1] as usize] {
-            for lane in 0..LANES {
-                sums[lane] += vector.values[indices[lane] as usize & mask];
-            }
+    /// Halves its entries, if they fit. No more can be pushed.
+    pub fn pack(&mut self) {
+        if 2 * self.width <= u16::MAX.into() && self.packed.is_empty() {
+            let word = |four: &[u32]| four.iter().rev().fold(0, |word, &index| word << 16 | u64::from(index));
+            let entries = std::mem::take(&mut self.entries);
+            self.packed = entries.iter().map(|it| [word(&it[..4]), word(&it[4..])]).collect();
         }
-        sums
     }
 
     #[inline(never)]
     pub fn multiply(&self, vector: &SignedVector, product: &mut [f32]) {
+        let Some(mask) = vector.values.len().checked_sub(1) else { return };
+        let values = &vector.values[..=mask];
+        match self.packed.is_empty() {
+            true => {
+                self.add_up(&self.entries, product, |indices, lane| values[indices[lane] as usize & mask])
+            }
+            false => self.add_up(&self.packed, product, |words, lane| {
+                values[(words[lane / 4] >> (lane % 4 * 16)) as usize & mask]
+            }),
+        }
+    }
+
+    #[inline(always)]
+    fn add_up<Entries>(&self, all: &[Entries], product: &mut [f32], term: impl Fn(&Entries, usize) -> f32) {
+        let sums = |block: &[u32]| {
+            let mut sums: Block = [0.0; LANES];
+            for entries in &all[block[0] as usize..block[1] as usize] {
+                (0..LANES).for_each(|lane| sums[lane] += term(entries, lane));
+            }
+            sums
+        };
         let count = self.ends.len().div_ceil(LANES);
         for (block, product) in self.starts[..=count].windows(2).zip(product.as_chunks_mut().0) {
-            *product = self.sums(block, vector);
+            *product = sums(block);
         }
         for (block, lines) in self.starts[count..].windows(2).zip(self.long_lines.chunks(LANES)) {
-            let sums = self.sums(block, vector);
+            let sums = sums(block);
             (0..lines.len()).for_each(|lane| product[lines[lane] as usize] += sums[lane]);
         }
     }
@@ -155,10 +183,14 @@ fn a_product_is_the_same_however_unlike_the_lines_of_a_block_are() {
             expected[line as usize] += if negative { -1.0 } else { 1.0 } * index as f32;
         }
     }
-    let (mut vector, mut product) = (matrix.operand(), vec![7.0; 48]);
+    let mut vector = matrix.operand();
     (0..20).for_each(|index| vector.values()[index] = index as f32);
     vector.negate();
-    matrix.multiply(&vector, &mut product);
+    for _ in ["as pushed", "packed"] {
+        let mut product = vec![7.0; 48];
+        matrix.multiply(&vector, &mut product);
+        assert_eq!(product, expected);
+        matrix.pack();
+    }
     assert!(!matrix.long_lines.is_empty());
-    assert_eq!(product, expected);
 }

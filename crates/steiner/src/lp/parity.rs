@@ -24,22 +24,12 @@ pub enum Variable {
 #[derive(Clone, Copy, Default)]
 pub struct Sketch([u64; PARITY_SKETCH_WORDS]);
 
-#[derive(Clone)]
-struct Sum {
-    /// Where its large variables are listed, in order.
+struct Equation {
+    /// Where its large variables are listed.
     large: Range<u32>,
     small: Sketch,
     is_odd: bool,
-    /// What its variables must stay below. It is less than 1 for a rider.
     room: f32,
-    /// The least is the best pivot. A rider is none, and nor is a sum that has been wanted.
-    weight: f32,
-    /// The two sums that it was made from, unless it is an equation.
-    parts: [u32; 2],
-    /// Another sum with the same first variable.
-    next: u32,
-    /// Where the best of its earlier forms is among the wanted.
-    wanted: u32,
 }
 
 pub struct System {
@@ -47,16 +37,46 @@ pub struct System {
     small_count: u64,
     /// Of the large variables.
     values: Vec<f32>,
-    sums: Vec<Sum>,
+    equations: Vec<Equation>,
     lists: Vec<u32>,
+}
+
+/// What has become of one equation. It changes in place, so that all stay in the cache.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Sum {
+    small: Sketch,
+    /// Where its large variables are listed, in order, how many they are, and how many there is space for.
+    start: u32,
+    length: u16,
+    space: u16,
+    /// A hash of those, whose lowest bit says whether it is odd.
+    name: u32,
+    /// What its variables must stay below. It is less than 1 for a rider, and 0 once it is dropped.
+    room: f32,
+    /// The least is the best pivot. A rider is none, and nor is a sum that has been wanted.
+    weight: f32,
+    /// Its place in the history.
+    made: u32,
+    /// Another sum with the same first variable.
+    next: u32,
+    /// Where the best of its earlier forms is among the wanted.
+    wanted: u32,
 }
 
 /// Here variables are numbered in the order of their elimination.
 struct Elimination {
-    system: System,
+    halving: Halving,
+    values: Vec<f32>,
+    sums: Vec<Sum>,
+    lists: Vec<u32>,
     /// For each variable, a sum that begins with it.
     firsts: Vec<u32>,
-    /// Each after its merit.
+    /// The last sum whose name ended in these bits.
+    named: Vec<u32>,
+    /// For each form that a sum has had, the two that it was made from. The equations come first.
+    history: Vec<[u32; 2]>,
+    /// Places there, each after its merit.
     wanted: Vec<(f32, u32)>,
 }
 
@@ -72,7 +92,7 @@ impl Sketch {
 
 impl System {
     pub fn new(halving: Halving) -> Self {
-        Self { halving, small_count: 0, values: vec![], sums: vec![], lists: vec![] }
+        Self { halving, small_count: 0, values: vec![], equations: vec![], lists: vec![] }
     }
 
     pub fn variable(&mut self, value: f32) -> Variable {
@@ -111,150 +131,197 @@ impl System {
                 Variable::Small(sketch) => small = small.plus(sketch),
             }
         }
-        let (large, parts) = (start..self.lists.len() as u32, [NONE; 2]);
-        self.sums.push(Sum { large, small, is_odd, room, weight: 0.0, parts, next: NONE, wanted: NONE });
+        self.lists[start as usize..].sort_unstable();
+        let mut end = start as usize;
+        for index in end..self.lists.len() {
+            let repeats = end > start as usize && self.lists[end - 1] == self.lists[index];
+            self.lists[end] = self.lists[index];
+            end = if repeats { end - 1 } else { end + 1 };
+        }
+        self.lists.truncate(end);
+        self.equations.push(Equation { large: start..end as u32, small, is_odd, room });
     }
 
     /// The equations of some wanted sums, best first, less those that are much like earlier ones.
-    pub fn odd_sums(&self, random: &mut impl Rng, effort: &mut Effort) -> Vec<Vec<usize>> {
-        effort.spend(40 * (self.values.len() + self.sums.len()) as u64 + 10 * self.lists.len() as u64);
-        let mut elimination = self.in_random_order(random);
+    pub fn odd_sums(&self, pass: usize, random: &mut impl Rng, effort: &mut Effort) -> Vec<Vec<usize>> {
+        effort.spend(40 * (self.values.len() + self.equations.len()) as u64 + 10 * self.lists.len() as u64);
+        let mut elimination = self.in_random_order(self.halving.of_pass(pass), random);
         elimination.run(effort);
-        let Elimination { system, mut wanted, .. } = elimination;
+        let Elimination { history, mut wanted, .. } = elimination;
         wanted.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let mut uses = vec![0; self.sums.len()];
+        let mut uses = vec![0; self.equations.len()];
         let is_new = |parts: &Vec<usize>| {
             let is_new =
                 parts.iter().map(|&part| uses[part]).sum::<usize>() < self.halving.uses * parts.len();
             parts.iter().for_each(|&part| uses[part] += usize::from(is_new));
             is_new
         };
-        wanted.into_iter().map(|sum| system.equations_of(sum.1)).filter(is_new).collect()
+        wanted.into_iter().map(|sum| equations_of(sum.1, &history)).filter(is_new).collect()
     }
 
-    fn in_random_order(&self, random: &mut impl Rng) -> Elimination {
+    fn in_random_order(&self, halving: Halving, random: &mut impl Rng) -> Elimination {
         // Positive floats are in the order of their bits.
         let key = |(index, value): (u64, &f32)| {
-            let noise = random.random_range(1.0..self.halving.noise).powi(self.halving.noise_power);
+            let noise = random.random_range(1.0..halving.noise).powi(halving.noise_power);
             u64::from(!(value * noise).to_bits()) << 32 | index
         };
         let mut order: Vec<u64> = (0..).zip(&self.values).map(key).collect();
         order.sort_unstable();
         let mut numbers = vec![0; order.len()];
         (0..).zip(&order).for_each(|(number, &key)| numbers[key as u32 as usize] = number);
-        let system = System {
+        let count = self.equations.len();
+        let mut elimination = Elimination {
+            halving,
             values: order.iter().map(|&key| self.values[key as u32 as usize]).collect(),
-            sums: Vec::with_capacity(8 * self.sums.len()),
-            lists: Vec::with_capacity(16 * self.lists.len()),
-            ..Self::new(self.halving)
+            sums: Vec::with_capacity(count),
+            lists: Vec::with_capacity(4 * self.lists.len()),
+            firsts: vec![NONE; order.len()],
+            named: vec![NONE; if halving.has_riders() { (2 * count).next_power_of_two() } else { 0 }],
+            history: vec![[NONE; 2]; count],
+            wanted: vec![],
         };
-        let mut elimination = Elimination { system, firsts: vec![NONE; order.len()], wanted: vec![] };
         let mut own = vec![];
-        for sum in &self.sums {
+        for (made, &Equation { ref large, small, is_odd, room }) in (0..).zip(&self.equations) {
+            let large = &self.lists[large.start as usize..large.end as usize];
             own.clear();
-            own.extend(self.list(sum).iter().map(|&variable| numbers[variable as usize]));
-            own.sort_unstable();
-            let lists = &mut elimination.system.lists;
-            let start = lists.len() as u32;
-            lists.extend(own.chunk_by(|a, b| a == b).filter(|same| same.len() % 2 == 1).map(|same| same[0]));
-            elimination.add(start, sum.clone());
+            own.extend(large.iter().map(|&variable| numbers[variable as usize]));
+            if own.len() <= halving.longest {
+                own.sort_unstable();
+            }
+            let name =
+                own.iter().fold(is_odd.into(), |name, &it| name ^ (mix(u64::from(it) + 1) as u32) << 1);
+            let (start, length, space, weight, next, wanted) = (0, 0, 0, 0.0, NONE, NONE);
+            elimination.sums.push(Sum {
+                small,
+                start,
+                length,
+                space,
+                name,
+                room,
+                weight,
+                made,
+                next,
+                wanted,
+            });
+            elimination.file(made, &own);
         }
         elimination
     }
+}
 
-    fn list(&self, sum: &Sum) -> &[u32] {
-        &self.lists[sum.large.start as usize..sum.large.end as usize]
+/// A sum comes after its parts, so by taking the latest first, equal ones meet and cancel.
+fn equations_of(sum: u32, history: &[[u32; 2]]) -> Vec<usize> {
+    let (mut open, mut equations) = (BinaryHeap::from([sum]), vec![]);
+    while let Some(sum) = open.pop() {
+        match history[sum as usize] {
+            _ if open.peek() == Some(&sum) => _ = open.pop(),
+            [NONE, _] => equations.push(sum as usize),
+            parts => open.extend(parts),
+        }
+    }
+    equations
+}
+
+/// The numbers that are in just one of two sorted lists.
+#[inline]
+fn either<'a>(a: &[u32], b: &[u32], merged: &'a mut [u32]) -> &'a [u32] {
+    let (mut length, mut i, mut j) = (0, 0, 0);
+    while let (Some(&x), Some(&y)) = (a.get(i), b.get(j)) {
+        merged[length] = x.min(y);
+        length += usize::from(x != y);
+        i += usize::from(x <= y);
+        j += usize::from(y <= x);
+    }
+    let rest = if i < a.len() { &a[i..] } else { &b[j..] };
+    merged[length..length + rest.len()].copy_from_slice(rest);
+    &merged[..length + rest.len()]
+}
+
+impl Sum {
+    /// Its variables but the first.
+    fn rest<'a>(&self, lists: &'a [u32]) -> &'a [u32] {
+        &lists[self.start as usize + 1..][..usize::from(self.length) - 1]
     }
 
-    /// A sum comes after its parts, so by taking the latest first, equal ones meet and cancel.
-    fn equations_of(&self, sum: u32) -> Vec<usize> {
-        let (mut open, mut equations) = (BinaryHeap::from([sum]), vec![]);
-        while let Some(sum) = open.pop() {
-            match self.sums[sum as usize].parts {
-                _ if open.peek() == Some(&sum) => _ = open.pop(),
-                [NONE, _] => equations.push(sum as usize),
-                parts => open.extend(parts),
-            }
-        }
-        equations
-    }
-
-    /// Lists the large variables that are in just one of two sums.
-    fn list_either(&mut self, a: &Sum, b: &Sum) {
-        let start = self.lists.len();
-        self.lists.resize(start + a.large.len() + b.large.len(), 0);
-        let (old, merged) = self.lists.split_at_mut(start);
-        let [a, b] = [a, b].map(|sum| &old[sum.large.start as usize + 1..sum.large.end as usize]);
-        let (mut length, mut i, mut j) = (0, 0, 0);
-        while let (Some(&x), Some(&y)) = (a.get(i), b.get(j)) {
-            merged[length] = x.min(y);
-            length += usize::from(x != y);
-            i += usize::from(x <= y);
-            j += usize::from(y <= x);
-        }
-        for &variable in if i < a.len() { &a[i..] } else { &b[j..] } {
-            merged[length] = variable;
-            length += 1;
-        }
-        self.lists.truncate(start + length);
+    /// What its large variables must stay below.
+    fn spare(&self, halving: &Halving) -> f32 {
+        self.room * (halving.most_share - halving.bit_value * self.small.bits() as f32)
     }
 }
 
 impl Elimination {
-    /// Adds the sum whose large variables are listed from `start` on.
-    fn add(&mut self, start: u32, mut sum: Sum) {
-        let System { values, sums, lists, halving, .. } = &mut self.system;
-        let (own, bits, index) = (&lists[start as usize..], sum.small.bits(), sums.len() as u32);
-        let large = own.iter().map(|&variable| values[variable as usize]).sum::<f32>();
-        let value = large + sum.room * halving.bit_value * bits as f32;
-        let is_wanted = sum.is_odd && value < sum.room * halving.most_share;
+    /// Weighs a sum that now has these `large` variables, and lists it under the first, unless it is of no more use.
+    #[inline(always)]
+    fn file(&mut self, index: u32, large: &[u32]) {
+        let Self { halving, values, sums, lists, firsts, named, wanted, .. } = self;
+        let sum = &mut sums[index as usize];
+        let (bits, of_large) = (sum.small.bits(), large.iter().map(|&it| values[it as usize]).sum::<f32>());
+        let value = of_large + sum.room * halving.bit_value * bits as f32;
+        let is_wanted = sum.name % 2 == 1 && value < sum.room * halving.most_share;
         if is_wanted {
             let merit = match halving.has_riders() {
-                true => (sum.room - large) / (bits as f32 + 2.0).sqrt(),
+                true => (sum.room - of_large) / (bits as f32 + 2.0).sqrt(),
                 false => -value,
             };
-            match self.wanted.get_mut(sum.wanted as usize) {
-                Some(known) if known.0 < merit => *known = (merit, index),
+            match wanted.get_mut(sum.wanted as usize) {
+                Some(known) if known.0 < merit => *known = (merit, sum.made),
                 Some(_) => {}
                 None => {
-                    sum.wanted = self.wanted.len() as u32;
-                    self.wanted.push((merit, index));
+                    sum.wanted = wanted.len() as u32;
+                    wanted.push((merit, sum.made));
                 }
             }
         }
-        let rides = sum.room < 1.0 || sum.wanted != NONE;
-        sum.weight = if rides { f32::INFINITY } else { value };
-        let goes_on = own.len() + bits as usize <= halving.longest && (!is_wanted || halving.has_riders());
-        if let Some(&first) = own.first().filter(|_| goes_on) {
-            sum.next = std::mem::replace(&mut self.firsts[first as usize], index);
-        } else if sum.parts[0] != NONE && !is_wanted {
-            return lists.truncate(start as usize);
+        if large.is_empty()
+            || large.len() + bits as usize > halving.longest
+            || is_wanted && !halving.has_riders()
+        {
+            return;
         }
-        sums.push(Sum { large: start..lists.len() as u32, ..sum });
+        sum.weight = if sum.room < 1.0 || sum.wanted != NONE { f32::INFINITY } else { value };
+        // Of two with the same variables, the one with less to spare would only find the other's cut again.
+        let (name, spare, mask) = (sum.name, sum.spare(halving), named.len().wrapping_sub(1));
+        if let Some(last) = named.get_mut(name as usize >> 1 & mask) {
+            match sums.get_mut(*last as usize).filter(|twin| twin.name == name && *last != index) {
+                Some(twin) if twin.spare(halving) >= spare => return,
+                Some(twin) => twin.room = 0.0,
+                None => {}
+            }
+            *last = index;
+        }
+        let sum = &mut sums[index as usize];
+        if large.len() > sum.space.into() {
+            (sum.start, sum.space) = (lists.len() as u32, (2 * large.len()).min(halving.longest) as u16);
+            lists.resize(lists.len() + usize::from(sum.space), 0);
+        }
+        lists[sum.start as usize..][..large.len()].copy_from_slice(large);
+        (sum.length, sum.next) =
+            (large.len() as u16, std::mem::replace(&mut firsts[large[0] as usize], index));
     }
 
     fn run(&mut self, effort: &mut Effort) {
-        let mut rivals = vec![];
+        let (mut rivals, mut merged) = (vec![], vec![0; 2 * self.halving.longest]);
         for variable in 0..self.firsts.len() {
-            let (sums, is_sum) = (&self.system.sums, |sum: u32| (sum != NONE).then_some(sum));
+            let (sums, is_sum) = (&self.sums, |sum: u32| (sum != NONE).then_some(sum));
+            let all =
+                std::iter::successors(is_sum(self.firsts[variable]), |&sum| is_sum(sums[sum as usize].next));
             rivals.clear();
-            rivals.extend(std::iter::successors(is_sum(self.firsts[variable]), |&sum| {
-                is_sum(sums[sum as usize].next)
-            }));
+            rivals.extend(all.filter(|&sum| sums[sum as usize].room > 0.0));
             let weight = |sum: u32| sums[sum as usize].weight;
             let least = rivals.iter().min_by(|&&a, &&b| weight(a).total_cmp(&weight(b)));
-            let Some(&least) = least.filter(|&&least| weight(least).is_finite()) else {
-                continue;
-            };
-            let pivot = sums[least as usize].clone();
+            let Some(&least) = least.filter(|&&least| weight(least).is_finite()) else { continue };
+            let (pivot, mut work) = (sums[least as usize], 0);
             for &index in rivals.iter().filter(|&&index| index != least) {
-                let (sum, start) = (self.system.sums[index as usize].clone(), self.system.lists.len() as u32);
-                if !effort.spend(40 + 4 * (sum.large.len() + pivot.large.len()) as u64) {
-                    return;
-                }
-                self.system.list_either(&sum, &pivot);
-                let (is_odd, small) = (sum.is_odd != pivot.is_odd, sum.small.plus(pivot.small));
-                self.add(start, Sum { is_odd, small, parts: [index, least], ..sum });
+                let sum = &mut self.sums[index as usize];
+                work += 40 + 4 * u64::from(sum.length + pivot.length);
+                let large = either(sum.rest(&self.lists), pivot.rest(&self.lists), &mut merged);
+                self.history.push([sum.made, pivot.made]);
+                (sum.small, sum.name, sum.made) =
+                    (sum.small.plus(pivot.small), sum.name ^ pivot.name, self.history.len() as u32 - 1);
+                self.file(index, large);
+            }
+            if !effort.spend(work) {
+                return;
             }
         }
     }

@@ -33,7 +33,13 @@ impl Places {
                 self.of_vertex[vertex as usize]
             }
             Kind::Feed(arc) => self.of_edge[arc as usize / 2],
-            _ => row.arcs().first().map_or(0, |&arc| self.of_edge[arc as usize / 2]),
+            _ => {
+                let place = |fifth: usize| row.arcs().get(fifth * row.arcs().len() / 5);
+                let mut some =
+                    [0, 1, 2, 3, 4].map(|it| place(it).map_or(0, |&arc| self.of_edge[arc as usize / 2]));
+                some.sort_unstable();
+                some[2]
+            }
         })
     }
 }

@@ -31,7 +31,7 @@ pub(super) struct Shard {
     links: Vec<(u32, u32)>,
     arc_moves: SignedVector,
     row_moves: SignedVector,
-    /// The lines that others hold too, and where on the [`Board`] the first is posted.
+    /// The lines with entries that others hold too, and where on the [`Board`] the first is posted.
     posted: Vec<u32>,
     first_post: usize,
     /// A line, and another's post about it.
@@ -100,6 +100,8 @@ impl Shard {
                 by_arc.push(arc_lines[arc as usize], line, !negative);
             }
         }
+        by_arc.pack();
+        by_row.pack();
         let mut depths = vec![0; rows.len()];
         differences.links.iter().for_each(|&(row, base)| depths[row as usize] = depths[base as usize] + 1u32);
         // Neighbours in this order seldom wait for each other.
@@ -124,7 +126,7 @@ impl Shard {
             row_moves: by_arc.operand(),
             by_arc,
             by_row,
-            posted: vec![],
+            posted: (0..).zip(&arc_lengths).filter(|it| *it.1 > 0).map(|it| it.0).collect(),
             first_post: 0,
             read: vec![],
         }
@@ -205,6 +207,7 @@ impl Board {
     /// Introduces the shards that hold the same arc to each other, if there is room for every such pair.
     pub fn new(shards: &mut [Shard], arc_count: usize, effort: &mut Effort) -> Option<Self> {
         if shards.len() < 2 {
+            shards.iter_mut().for_each(|shard| shard.posted.clear());
             return Some(Self(Default::default()));
         }
         let (mut holders, mut pairs) = (vec![0u16; arc_count], 0);
@@ -217,8 +220,7 @@ impl Board {
 
     fn between(shards: &mut [Shard], holders: &[u16], effort: &mut Effort) -> Self {
         effort.share(&mut *shards, |shard, _| {
-            shard.posted =
-                shard.arcs().filter(|&(_, arc)| holders[arc] > 1).map(|(line, _)| line as u32).collect();
+            shard.posted.retain(|&line| holders[shard.arcs[line as usize] as usize] > 1);
         });
         // For each post, the last before it about the same arc.
         let (mut posts, mut latest) = (Vec::new(), vec![NOWHERE; holders.len()]);
@@ -229,13 +231,16 @@ impl Board {
             }
         }
         effort.share(shards, |shard, _| {
-            for (own, &line) in (shard.first_post as u32..).zip(&shard.posted) {
-                let mut post = latest[shard.arcs[line as usize] as usize];
+            let own = shard.first_post..shard.first_post + shard.posted.len();
+            for (line, arc) in lines(&shard.arcs) {
+                let mut post = latest[arc];
                 while let Some(&before) = posts.get(post as usize) {
-                    shard.read.extend((post != own).then_some((line, post)));
+                    shard.read.extend((!own.contains(&(post as usize))).then_some((line as u32, post)));
                     post = before;
                 }
             }
+            // Each comes from another core's cache, and only those in a row are fetched ahead.
+            shard.read.sort_unstable_by_key(|read| read.1);
         });
         Self([(); 2].map(|_| posts.iter().map(|_| AtomicU32::new(0)).collect()))
     }

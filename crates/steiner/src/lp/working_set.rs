@@ -1,6 +1,6 @@
 //! The points along chains at which a run of steps lets cable end.
 //!
-//! Each cut round a site with a reach crosses dozens of chains, and each at a point of its own. But to end at most of
+//! Each cut round a site crosses chains at points of its own: dozens with a reach, and a few with drops. But to end at most of
 //! those has a reduced cost far beyond what one run moves the duals. So the arc into such a point shares the variable of
 //! the next arc that is in the set. The bound is worked out on all arcs anyway. See `journal/working-set.md`.
 

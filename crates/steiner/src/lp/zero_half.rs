@@ -26,10 +26,10 @@ pub(super) fn violated_cuts(
     let bounds = if halving.has_riders() { far_bounds(values, pools, halving.most_slack) } else { vec![] };
     let equations =
         Equations::new(&[rows, &Vec::from_iter(&bounds)].concat(), values, pools, halving, effort);
-    let passes = (0..passes).map(|_| Pcg64Mcg::from_rng(random));
-    let found = effort.share(passes, |mut random, effort| {
+    let passes = (0..passes).map(|pass| (pass, Pcg64Mcg::from_rng(random)));
+    let found = effort.share(passes, |(pass, mut random), effort| {
         let mut cuts = vec![];
-        let sums = equations.system.odd_sums(&mut random, effort);
+        let sums = equations.system.odd_sums(pass, &mut random, effort);
         let variants =
             |sum: &[usize]| if sum.iter().any(|&at| equations.has_twins(at)) { halving.variants } else { 1 };
         for sum in sums.iter().flat_map(|sum| std::iter::repeat_n(sum, variants(sum))) {

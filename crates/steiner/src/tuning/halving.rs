@@ -88,6 +88,16 @@ impl Halving {
         least_violation: 0.005,
     };
 
+    /// Beside riders the passes differ, since each setting runs dry at cuts that another finds.
+    pub fn of_pass(self, pass: usize) -> Self {
+        if !self.has_riders() {
+            return self;
+        }
+        let factor = [1.0, 1.5, 0.67, 2.25][pass % 4];
+        let (longest, bit_value) = ((self.longest as f32 * factor) as usize, self.bit_value / factor);
+        Self { longest, bit_value, noise_power: self.noise_power >> (pass / 4 % 2), ..self }
+    }
+
     pub fn has_riders(&self) -> bool {
         self.rider_slack < self.most_slack
     }

@@ -19,6 +19,8 @@ pub(crate) const LP_LEAST_QUOTA_PER_EDGE: u64 = 200;
 pub(crate) const LP_ROUND_WORK_PER_ARC: u64 = 60;
 /// A row goes after this many rounds in which it is slack.
 pub(crate) const ROW_MOST_IDLE_ROUNDS: u8 = 3;
+/// With drops it sits out the steps after so many, but stays for the second. Zero-half cuts are made from such rows too.
+pub(crate) const STREETS_RESTING_ROUNDS: [u8; 2] = [2, 8];
 /// Below these, the values are close to obeying every cut.
 pub(crate) const LP_SMALL_SHORTFALL: f64 = 0.03;
 pub(crate) const LP_SMALL_CREEP: f64 = 1e-3;
@@ -112,10 +114,12 @@ pub(crate) const IDLE_ARC_WEIGHTS: [f64; 2] = [0.015, 0.05];
 pub(crate) const HEAVIEST_ROW_WEIGHT: f64 = 4.0;
 /// An arc that is not in use sits out a run if its reduced cost is this many times its cost.
 pub(crate) const HOPELESS_ARC_FACTOR: f64 = 2.0;
-/// Among long chains a run has a working set once the creep is below this.
+/// Along chains a run has a working set once the creep is below this.
 pub(crate) const WORKING_SET_CREEP: f64 = 0.002;
 /// Its margin, in typical duals. The second is for a place. At 0.3 the duals run into what is left out.
 pub(crate) const WORKING_SET_MARGINS: [f64; 2] = [1.5, 1.0];
+/// With drops it is this, times the root of the duals' share.
+pub(crate) const STREETS_WORKING_SET_MARGIN: f64 = 0.5;
 /// It is so many times as wide for a whole chain, and for the arcs of a row that is violated by this much.
 pub(crate) const WORKING_SET_WIDE: f32 = 3.0;
 pub(crate) const WORKING_SET_VIOLATION: f64 = 0.02;
@@ -134,7 +138,7 @@ pub(crate) const LEAST_TYPICAL_DUAL: f64 = 0.1;
 pub(crate) const COLD_TYPICAL_DUAL: f64 = 10.0;
 /// The least that is worth a thread, the least of which a thread has several, and the most. Smaller shards repeat more
 /// arcs, and a larger one's vectors leave the cache.
-pub(crate) const SHARD_SIZES: [usize; 3] = [12_000, 100_000, 400_000];
+pub(crate) const SHARD_SIZES: [usize; 3] = [12_000, 100_000, 150_000];
 /// So that a step takes little longer while some threads have other work.
 pub(crate) const SHARDS_PER_THREAD: usize = 3;
 /// The fewest vertices whose inlets are worth a thread.

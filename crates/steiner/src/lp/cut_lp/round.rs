@@ -7,7 +7,7 @@ use crate::lp::focus::{Focus, Spell};
 use crate::lp::gradient::Run;
 use crate::tuning::{
     FOCUS_CREEP, FOCUS_CREEPS, FOCUS_FEWEST_ROWS, FOCUS_LEAST_TOLERANCE, FOCUS_RUNS, LP_LATE_STEPS,
-    LP_ROUND_WORK_PER_ARC, ROW_MOST_IDLE_ROUNDS, STREETS_PLACE_STEPS,
+    LP_ROUND_WORK_PER_ARC, ROW_MOST_IDLE_ROUNDS, STREETS_PLACE_STEPS, STREETS_RESTING_ROUNDS,
 };
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
@@ -142,9 +142,9 @@ impl CutLp {
     pub(super) fn purge(&mut self, effort: &mut Effort) {
         let (stretch, values) = (effort.stretch(self.rows.len()), &self.values);
         let threads = effort.threads();
-        let stays = |row: &crate::lp::row::Row| {
-            row.idle < ROW_MOST_IDLE_ROUNDS && row.minus().len() as i32 + row.least() > 0
-        };
+        let most_idle = if self.has_taps() { STREETS_RESTING_ROUNDS[1] } else { ROW_MOST_IDLE_ROUNDS };
+        let stays =
+            |row: &crate::lp::row::Row| row.idle < most_idle && row.minus().len() as i32 + row.least() > 0;
         // Equal rows go to the same thread.
         let lots = effort.share(self.rows.chunks_mut(stretch).enumerate(), |(index, rows), _| {
             let mut lots = vec![Vec::new(); threads];
@@ -168,7 +168,7 @@ impl CutLp {
         });
         for (first, repeat) in repeats.into_iter().flatten() {
             self.rows[first].dual += self.rows[repeat].dual;
-            self.rows[repeat].idle = ROW_MOST_IDLE_ROUNDS;
+            self.rows[repeat].idle = most_idle;
         }
         self.rows.retain(stays);
     }
