@@ -110,8 +110,6 @@ pub(crate) const CASES_BLOCKING_SHARE: f64 = 0.25;
 pub(crate) const CASES_MERGED_SHARE: f64 = 0.5;
 /// A leaf gets the splits of a lemma if its lemmas account for this share of its gap.
 pub(crate) const CASES_LEMMA_SHARE: f64 = 0.5;
-/// With drops, one that has used up its rounds gets more, and no split, if less than this share of its gap is the LP's own.
-pub(crate) const STREETS_LAGGING_SHARE: f64 = 0.33;
 /// For one leaf. With more threads than their sides, each LP gets several.
 pub(crate) const CASES_MOST_TRIES_AT_ONCE: usize = 4;
 /// With drops, a leaf screens so many vertices for a split, and up to the second if it has two threads for each.
@@ -133,6 +131,10 @@ pub(crate) const CASES_MOST_ROUNDS: u32 = 12;
 pub(crate) const CASES_ROUND_LEAVES: f64 = 0.85;
 /// But only if this share of the gap is the LP's own, and not its bound's lag. The second is for long chains.
 pub(crate) const CASES_OWN_SHARES: [f64; 2] = [0.5, 0.33];
+/// This is for drops. With less, a leaf that has used up its rounds gets more of them, and no split.
+pub(crate) const STREETS_OWN_SHARE: f64 = 0.35;
+/// There its guess takes no account of values below so many times the creep.
+pub(crate) const STREETS_THIN_CREEPS: f64 = 1.0;
 /// Below this share a leaf with a reach is closing. It then seeks rows in only one round of so many.
 pub(crate) const CLOSING_SHARE: f64 = 0.1;
 pub(crate) const CLOSING_PERIOD: u32 = 3;

@@ -31,15 +31,16 @@ pub(in crate::lp) fn begun_by<'a>(chains: Option<&'a Chains>, arc: &'a Arc) -> O
 
 impl Ledger<'_> {
     pub fn gap(&self) -> f64 {
-        self.gaps()[0]
+        self.gaps(0.0)[0]
     }
 
-    /// The gap, and a guess at what is left of it once the LP is solved.
-    pub fn gaps(&self) -> [f64; 2] {
+    /// The gap, and a guess at what is left of it once the LP is solved. That takes values below `thin` for 0.
+    pub fn gaps(&self, thin: f64) -> [f64; 2] {
         let [mut gap, mut guess] = [self.priced().map(|(_, term)| term).sum(); 2];
         for_each_chain(self.chains, self.aim.len(), |chain| gap += self.term(chain));
         for (arc, reduced) in self.reduced.iter().enumerate() {
-            guess += reduced * (f64::from(self.aim[arc]) - self.values[arc]);
+            let value = if self.values[arc] < thin { 0.0 } else { self.values[arc] };
+            guess += reduced * (f64::from(self.aim[arc]) - value);
         }
         [gap, guess]
     }

@@ -11,7 +11,8 @@ use crate::tuning::{
     CASES_FEWEST_ROUNDS, CASES_LEMMA_SHARE, CASES_MOST_DEPTH, CASES_MOST_ROUNDS, CASES_OWN_SHARES,
     CASES_ROUND_LEAVES, CELL_MOST_ROWS, CLOSING_PERIOD, CLOSING_SHARE, CLOSING_WORK_PER_ENTRY, LEAST_CREEP,
     LP_SMALL_CREEP, PLACE_DUAL_SHARE_RANGE, PLACE_SCALED_CREEP, PLACE_SCALED_DUAL_SHARE, STREETS_CALM_ROWS,
-    STREETS_COOLING, STREETS_CUTTING_LEAVES, STREETS_CUTTING_PATIENCE, STREETS_LAGGING_SHARE,
+    STREETS_COOLING, STREETS_CUTTING_LEAVES, STREETS_CUTTING_PATIENCE, STREETS_OWN_SHARE,
+    STREETS_THIN_CREEPS,
 };
 use rustc_hash::FxHashSet;
 use std::sync::Arc;
@@ -131,7 +132,7 @@ impl Tip {
         self.state == State::Lagging
             && self.trials.is_empty()
             && self.relaxation.has_taps()
-            && self.guess < STREETS_LAGGING_SHARE * self.gap
+            && self.guess < STREETS_OWN_SHARE * self.gap
     }
 
     /// Those that it has had, while it is loose.
@@ -223,12 +224,19 @@ impl CutLp {
 
     /// As [`Ledger::gaps`](crate::lp::place::Ledger::gaps), for a leaf.
     fn gaps(&self, lemmas: Option<&Lemmas>) -> [f64; 2] {
-        self.ledger().gaps().map(|gap| gap + lemmas.map_or(0.0, |lemmas| lemmas.gap))
+        // The discount lifts thousands of idle arcs a little, and together they cost as much as a small gap.
+        let thin = if self.has_taps() { STREETS_THIN_CREEPS * self.creep } else { 0.0 };
+        self.ledger().gaps(thin).map(|gap| gap + lemmas.map_or(0.0, |lemmas| lemmas.gap))
     }
 
     /// Whether so much of a leaf's `gap` is the LP's own, by the `guess`, that more rounds would not close it.
     pub(super) fn is_worth_a_split(&self, [gap, guess]: [f64; 2]) -> bool {
-        guess > CASES_OWN_SHARES[usize::from(self.has_long_chains())] * gap
+        let share = if self.has_taps() {
+            STREETS_OWN_SHARE
+        } else {
+            CASES_OWN_SHARES[usize::from(self.has_long_chains())]
+        };
+        guess > share * gap
     }
 
     /// The steps leave alone the chains that are in no row, so each of those goes as far as is cheapest.
