@@ -2,6 +2,7 @@
 //!
 //! For a reduction, that is its work over the share of the edges that it removes. Provers make their own forecasts.
 //! Any change to the graph ends their race, so a reduction is also charged with the work that the race would lose.
+//! That would lock them out for good, so they are favoured once an LP that cut them short is overdue.
 
 use super::forecasts::Forecasts;
 use super::prover::Prover;
@@ -53,12 +54,13 @@ pub(super) fn next(
     let lost: u64 = race
         .map_or(0, |race| Prover::ALL.into_iter().filter(counts).map(|prover| race.work_of(prover)).sum());
     let pruned = race.and_then(Race::pruning).map_or(0.0, |pruning| pruning.share);
+    let favour = if known.favours_reductions { UNPAID_RATIO as f64 } else { 1.0 };
     let forecast = |reduction: Reduction| {
         let known = known.yields[reduction as usize];
         // What does not pay is worth ruling out even where tests by distances are not.
         let plain =
             if reduction == Reduction::Prizes { size.counted_plain_share() } else { size.plain_share() };
-        (known.work(size.edges) + lost as f64) / known.share(pruned) / plain.powi(2)
+        (known.work(size.edges) + lost as f64) / known.share(pruned) / plain.powi(2) / favour
     };
     let waits = awaits_lp(size, known, race, settings);
     let is_due = |reduction: Reduction| !waits || matches!(reduction, Reduction::Prizes | Reduction::Cheap);

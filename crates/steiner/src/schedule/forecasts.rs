@@ -6,6 +6,7 @@ use crate::Settings;
 use crate::branch::Engine;
 use crate::part::Size;
 use crate::reduce::Reduction;
+use crate::tuning::{OVERDUE_LP_EDGES, OVERDUE_LP_WORK_PER_EDGE, SHRINKING_PLAIN_SHARE, SHRINKING_SHARE};
 use search::Cost;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,12 @@ pub(super) struct Forecasts {
     pub knows_first_tree: bool,
     /// Until bounds are in use, mending the tree after every step would only cost time.
     pub keeps_a_tree: bool,
+    /// The share that the last shallow extensions removed, with half of that before, and so on.
+    #[serde(skip)]
+    pub shrinking: f64,
+    /// And the cut LP, which took over from them, is overdue on the piece or a forebear (journal/back-to-the-reductions.md).
+    #[serde(skip)]
+    pub favours_reductions: bool,
 }
 
 /// What the last race has shown of each prover.
@@ -40,6 +47,8 @@ impl Forecasts {
             has_begun: false,
             knows_first_tree: false,
             keeps_a_tree: false,
+            shrinking: 0.0,
+            favours_reductions: false,
         }
     }
 
@@ -62,6 +71,20 @@ impl Forecasts {
     pub fn record(&mut self, reduction: Reduction, work: u64, edges: usize, removed: f64) {
         self.yields[reduction as usize].record(work.max(edges as u64), edges, removed);
         self.notice_change(removed);
+        if reduction == Reduction::Shallow {
+            self.shrinking = removed + self.shrinking / 2.0;
+        }
+    }
+
+    /// The cut LP has done this much work on the piece as it is now.
+    pub fn notice_lp(&mut self, work: u64, size: Size) {
+        let (edges, [fewest, most]) = (size.edges as u64, OVERDUE_LP_EDGES);
+        let is_overdue = edges <= most && work > OVERDUE_LP_WORK_PER_EDGE * edges.max(fewest);
+        let would_pay = self.shrinking >= SHRINKING_SHARE && size.plain_share() > SHRINKING_PLAIN_SHARE;
+        if is_overdue && would_pay && !self.favours_reductions {
+            tracing::trace!(edges, "back to the reductions");
+            self.favours_reductions = true;
+        }
     }
 
     pub fn notice_change(&mut self, share: f64) {

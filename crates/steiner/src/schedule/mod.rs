@@ -357,6 +357,7 @@ impl Scheduled {
         }
         piece.raise_bound(race.gap().bound);
         let Some(notes) = proof else {
+            self.forecasts.notice_lp(race.work_of(Prover::Search(Engine::Cuts)), race.size);
             self.race = Some(race);
             return self.show_bound(work, run);
         };

@@ -150,3 +150,27 @@ fn a_paused_root_is_ignored_if_damaged_or_for_another_graph_or_a_dearer_tree() {
         assert!(!opens(bytes, 5));
     }
 }
+
+#[test]
+fn an_overdue_lp_gives_way_to_reductions_that_were_still_paying() {
+    use super::choice::{self, Task};
+    use crate::reduce::Reduction;
+    let graph = Graph::new(3, [[0, 1], [1, 2]].map(|ends| Edge { ends, cost: 1 }).into(), vec![0, 2]);
+    let size =
+        crate::part::Size { vertices: 1500, edges: 3000, terminals: 500, ..crate::part::Size::of(&graph) };
+    let next = |removed, lp_work| {
+        let mut known = super::Forecasts::guess();
+        known.record(Reduction::Shallow, u64::MAX, size.edges, removed);
+        for reduction in
+            Reduction::ALL.into_iter().filter(|it| ![Reduction::Shallow, Reduction::Deep].contains(it))
+        {
+            known.record(reduction, 0, size.edges, 0.0);
+        }
+        known.notice_lp(lp_work, size);
+        let settings = Settings::default();
+        choice::next(size, &known, None, Sharing::Refused, settings)
+    };
+    let is_reduction = |task| matches!(task, Task::Reduce(Reduction::Deep, _));
+    assert!(is_reduction(next(0.06, 1 << 30)));
+    assert!(!is_reduction(next(0.06, 1 << 27)) && !is_reduction(next(0.02, 1 << 30)));
+}

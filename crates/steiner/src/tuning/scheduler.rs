@@ -52,6 +52,14 @@ pub(crate) const GUESS_PARENTS_DENSITY: f64 = 10.0;
 pub(crate) const REDUCTION_GRACE: f64 = 0.5;
 /// But no more than this, a second's work. By then it has had a fair sample of a large piece.
 pub(crate) const REDUCTION_MOST_GRACE: f64 = 4e8;
+/// Shallow extensions that have removed this share are far from done. On a lattice deep ones then take a third or more.
+pub(crate) const SHRINKING_SHARE: f64 = 0.05;
+/// Rim points blind them.
+pub(crate) const SHRINKING_PLAIN_SHARE: f64 = 0.9;
+/// The cut LP ends a real network of this kind in half of this work, which is about what all the reductions take.
+pub(crate) const OVERDUE_LP_WORK_PER_EDGE: u64 = 150_000;
+/// A smaller piece counts as the first. Beyond the second an LP would lose many seconds by a fresh start.
+pub(crate) const OVERDUE_LP_EDGES: [u64; 2] = [1_000, 20_000];
 /// What any step costs, however small the piece.
 pub(crate) const PRESOLVE_STEP_WORK: u64 = 20_000;
 /// The rate that is hoped for on a piece that has changed altogether.
