@@ -104,6 +104,11 @@ impl Link {
         self.newest.send_replace(Some(connection));
     }
 
+    /// How much longer a round trip now takes than with no queue on the way.
+    pub fn queueing(&self) -> Duration {
+        self.newest.borrow().as_ref().map_or(Duration::ZERO, |it| it.rtt().saturating_sub(it.min_rtt()))
+    }
+
     /// A message that meets a dead connection is sent again on a new one, so even the first message to a
     /// restarted peer arrives.
     pub async fn deliver(&self, parcel: Parcel, revocations: &Revocations, dial: impl Fn(DialTurn)) -> bool {

@@ -145,7 +145,7 @@ impl Network {
         // Only after the fingerprint is read, which would vouch for the message.
         let parcel = parcel.filter(|_| is_empty || !self.revocations.have_sites_changed());
         tokio::spawn(async move {
-            let _turn = match turn {
+            let turn = match turn {
                 Some(turn) => match turn.await {
                     Ok(turn) => Some(turn),
                     Err(_outdated) => return network.release(link),
@@ -160,6 +160,9 @@ impl Network {
             };
             drop(held);
             network.counters.messages_dropped.fetch_add(u64::from(!delivered), Ordering::Relaxed);
+            if let Some(turn) = turn.filter(|_| delivered) {
+                turn.rest(link.queueing()).await;
+            }
             network.release(link);
         });
     }
