@@ -33,3 +33,5 @@ An answer `without_quorum` cannot be chosen. It needs two sites that store that 
 
 Each tree that is shown takes one more synced write at the keepers, and one more round trip.
 In the simulator, a job of one node on three sites of three ended 60 to 62 ms later than under 0.6, in each of five seeds. It took 0.21 to 0.77 s before.
+
+[The round trips of a read](round-trips-of-a-read.md) has the cost on slow networks, for a quarter and for a batch.

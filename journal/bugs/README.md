@@ -668,7 +668,6 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A tree of the same cost replaces the start that a job has shown](an-equal-tree-replaces-a-start.md) | Open |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [With no times of birth and a dead machine, the upgrade from 0.4 waits for an operator](an-upgrade-without-births-passes-for-a-restore.md) | Cannot be fixed |
-| [On thin links, reads come back too slowly after a blackout](ballots-slow-reads-after-a-blackout.md) | Open |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |
 | [Peers that missed a machine's revocation together drop a search that was all their own](late-peers-drop-their-own-search.md) | Open |
 | [Peers that are starved of CPU refuse for too long](starved-peers-refuse-for-too-long.md) | Cannot be fixed |
@@ -844,6 +843,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An answer lost its last notes without a word](answer-drops-its-last-notes.md) | Fixed |
 | [Answers waited for a refill, and an acknowledged job was denied](answers-waited-for-a-refill.md) | Fixed |
 | [The audit log hid which job was deleted, and left out malformed requests](audit-log-hides-which-job-was-deleted.md) | Fixed |
+| [On thin links, reads came back too slowly after a blackout](ballots-slow-reads-after-a-blackout.md) | Fixed |
 | ["Ban it" named a whole cable, and banned one spot](ban-names-a-cable-and-bans-a-spot.md) | Fixed |
 | [`bench` said "0 wrong" of an answer that it had held against nothing](bench-ignores-the-optima.md) | Fixed |
 | [`bench` quoted another file's error](bench-quoted-another-files-error.md) | Fixed |

@@ -71,6 +71,10 @@ pub enum Flaw {
     NamesTreesByCost,
     /// Rule 9: a tree is chosen while a rival is only one round behind.
     ChoosesOnAShortLead,
+    /// Rule 9: a poll with a new tree is not told of a cheaper one, though that has passed its first round.
+    SkipsShownTrees,
+    /// Rule 9: nor of one that a handover has brought.
+    SkipsHandedTrees,
     /// Rule 9: a poll shows what it has read without writing it back.
     NoWriteBack,
     /// Rule 9: a poll writes what its own peer holds without reading the keepers.

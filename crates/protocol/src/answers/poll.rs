@@ -1,6 +1,7 @@
 //! One read of a job's register, with write-back.
 //!
 //! 1. Read a quorum of each epoch of the job's chain. That finds everything acknowledged before the poll began.
+//!    A poll that brings a new tree is not told of newer ones that [cannot have been](super::outrun).
 //! 2. Write the result until a quorum of each has stored it. Some may lack the job's file, so the sites that hold that are counted apart.
 //! 3. Unless its tree is chosen, take that to the next round of its [ballot](crate::base::ballot), and write again.
 //!
@@ -25,6 +26,8 @@ pub struct Poll {
     is_reading: bool,
     /// Its tree is chosen, though no keeper may have stored that.
     has_chosen: bool,
+    /// A tree of its own has met a rival, or keepers that cannot tell. Only a cheaper one may then end the poll.
+    has_lost_a_race: bool,
     chain: Vec<Epoch>,
     /// The chain has changed since the round began, so a voter may be an earlier boot than the keeper at its address.
     has_moved_on: bool,
@@ -42,13 +45,14 @@ impl Poll {
     /// The `round` is random, so that no vote from before this moment counts.
     pub fn new(value: Verdict, chain: &[&Epoch], round: u64) -> Self {
         let chain = chain.iter().copied().cloned().collect();
-        let (has_chosen, has_moved_on, votes, outrun, holders, early) = Default::default();
+        let (has_chosen, has_lost_a_race, has_moved_on, votes, outrun, holders, early) = Default::default();
         Self {
             round,
             value,
             is_reading: !is_planted(Flaw::NoRead),
             chain,
             has_chosen,
+            has_lost_a_race,
             has_moved_on,
             votes,
             outrun,
@@ -67,6 +71,17 @@ impl Poll {
 
     pub fn is_reading(&self) -> bool {
         self.is_reading
+    }
+
+    /// Its own tree is new. To go on to a still newer one would cost a round trip more.
+    pub fn skips_unshown(&self) -> bool {
+        self.is_reading && self.open_ballot().is_some() && !self.has_lost_a_race
+    }
+
+    /// Only while it reads.
+    pub fn take_newer(&mut self, merged: &Verdict) {
+        let before = std::mem::replace(&mut self.value, merged.clone());
+        self.value.merge_unread(&before);
     }
 
     pub fn keepers(&self) -> BTreeSet<PeerId> {
@@ -96,8 +111,7 @@ impl Poll {
         let theirs = vote.verdict.as_ref().map(Verdict::mark).or(ahead);
         debug_assert!(theirs.is_none_or(|theirs| merged.mark().covers(theirs)));
         if self.is_reading && theirs.is_some_and(|theirs| !self.value.mark().covers(theirs)) {
-            let before = std::mem::replace(&mut self.value, merged.clone());
-            self.value.merge_unread(&before);
+            self.take_newer(merged);
         }
         if let Some(stored) = vote.stored.filter(|_| self.is_reading) {
             self.value.raise_bound(stored.bound);
@@ -161,6 +175,7 @@ impl Poll {
         let is_counted = self.has_quorums(|voter| self.has_ballot(voter, own));
         if count.tree != own.tree || (!is_counted && all().any(|ballot| ballot.is_none())) {
             self.read_again(chain);
+            self.has_lost_a_race = true;
         } else if is_counted && own.next(count).is_chosen() {
             self.has_chosen = true;
         } else if is_counted {

@@ -210,6 +210,7 @@ impl Polling {
             mark: self.poll.value().mark(),
             counts_files: self.counts_files,
             read: self.poll.is_reading(),
+            skips_unshown: self.poll.skips_unshown(),
             verdict: None,
             elapsed: job.elapsed(out),
         }

@@ -217,6 +217,7 @@ impl Register {
         polling.poll.catch_up(job.verdict());
         let chain = keepers.epochs().chain(job.spec.ticket.founding);
         let (ballot, was_writing) = (polling.poll.value().ballot, !polling.poll.is_reading());
+        let round = polling.poll.round();
         polling.is_stored = polling.poll.advance(&chain)
             && !is_behind
             && chain.iter().any(|epoch| epoch.spans_enough_sites(out.config()));
@@ -228,6 +229,11 @@ impl Register {
             }
         }
         job.keep_up_with(polling.poll.value(), out);
+        // It begins again, perhaps after seconds without keepers. So it is as good as a new one.
+        if polling.poll.round() != round {
+            self.begin_read(job, polling.is_wary, out);
+            polling.poll.take_newer(job.verdict());
+        }
         polling.doubt_old_copies(out);
         let (mark, has_copies) = (polling.poll.value().mark(), polling.poll.has_copies());
         let mark = if polling.is_stored { mark.chosen() } else { mark };
@@ -286,15 +292,20 @@ impl Register {
             && job.best_cost().is_some_and(|cost| cost < mark.cost)
             && !job.acknowledged.lacks_answer_of(mark)
             && out.config().sites_to_store() > 1;
+        self.begin_read(job, is_wary, out);
+        self.last_poll = out.now();
+        let chain = keepers.epochs().chain(job.spec.ticket.founding);
+        let poll = Poll::new(job.verdict().clone(), &chain, out.rng.random());
+        Polling::new(poll, is_wary, out)
+    }
+
+    /// It will answer all who wait now.
+    fn begin_read(&mut self, job: &mut Job, is_wary: bool, out: &mut Outbox) {
         if !is_wary {
             job.assemble_best(out);
         }
         job.prepare_bound();
         self.waiters.iter_mut().for_each(|waiter| waiter.in_poll = true);
-        self.last_poll = out.now();
-        let chain = keepers.epochs().chain(job.spec.ticket.founding);
-        let poll = Poll::new(job.verdict().clone(), &chain, out.rng.random());
-        Polling::new(poll, is_wary, out)
     }
 
     fn show(

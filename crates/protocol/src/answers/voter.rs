@@ -24,6 +24,7 @@ struct Asker {
     call: Call,
     mark: Mark,
     read: bool,
+    skips_unshown: bool,
     counts_files: bool,
     told: Option<Stage>,
     until: Time,
@@ -38,9 +39,9 @@ enum Stage {
 
 impl Voter {
     pub fn on_keep(&mut self, from: PeerId, keep: &Keep, job: &Job, keepers: &Keepers, out: &mut Outbox) {
-        let Keep { call, mark, read, counts_files, .. } = *keep;
+        let Keep { call, mark, read, skips_unshown, counts_files, .. } = *keep;
         let until = out.now() + out.timing.request;
-        let mut asker = Asker { call, mark, read, counts_files, told: None, until };
+        let mut asker = Asker { call, mark, read, skips_unshown, counts_files, told: None, until };
         if asker.advance(from, job, &mut self.past, keepers, out) && self.askers.len() < MOST_ASKERS {
             self.askers.insert(from, asker);
         }
@@ -106,17 +107,22 @@ fn vote(to: PeerId, asker: Asker, job: &Job, past: &mut PastBallots, keepers: &K
     debug_assert!(stored.is_none_or(|stored| job.verdict().mark().covers(stored)), "a disk is never ahead");
     let asked = if stored.is_some() { asker.mark.without_bound() } else { asker.mark };
     let is_news = |own: Mark| !asked.with_ballot_of(own).covers(own);
-    let news = Some(job.verdict()).filter(|verdict| asker.read && is_news(verdict.mark()));
+    let incarnation = signature(job, keepers, out);
+    let outrun = stored.and_then(|stored| past.on_vote(asker.mark, stored, job.is_running()));
+    let is_skipped = (incarnation.is_some() && stored.is_some())
+        && past.has_nothing_shown_beyond(asker.mark, job.verdict().mark(), asker.call.epochs)
+        && asker.skips_unshown;
+    let news = Some(job.verdict()).filter(|verdict| asker.read && !is_skipped && is_news(verdict.mark()));
     let is_long = job.verdict().best.as_ref().is_some_and(|best| best.bytes.len() > LONGEST_TREE_IN_VOTES);
     let is_brief = (is_long && asker.call.is_brief) || job.has_large_tree();
     let vote = Vote {
         echo: keepers.echo(to, asker.call, out),
         job: job.id,
-        incarnation: signature(job, keepers, out),
+        incarnation,
         verdict: news.filter(|_| !is_brief).cloned(),
         ahead: news.filter(|_| is_brief).map(Verdict::mark),
         stored,
-        outrun: stored.and_then(|stored| past.on_vote(asker.mark, stored, job.is_running())),
+        outrun,
         file: match job.stored() {
             Some(_) if job.holds_file(out) => VotersFile::Held,
             Some(_) => VotersFile::Remembered,

@@ -49,6 +49,11 @@ impl Ballot {
         self.round >= INHERITED_ROUND
     }
 
+    /// No tree is shown before a quorum has voted for it in a second round.
+    pub fn is_in_first_round(self) -> bool {
+        self.round == 1
+    }
+
     pub fn chosen(self) -> Self {
         Self { round: u32::MAX, rival: 0, ..self }
     }

@@ -104,20 +104,6 @@ fn a_read_outlasts_both_rounds_of_a_ballot_on_slow_disks() {
 }
 
 #[test]
-fn a_read_of_a_new_tree_waits_for_one_write() {
-    let mut fleet = Stage::new(3, 1, Duration::from_millis(200), vec![job(100_001, 0)]);
-    let job = fleet.submit(0, 0..1)[0];
-    fleet.wait(20.0);
-    let (write, began) = (Duration::from_millis(3400), fleet.world.now());
-    fleet.world.physics.disk_time = write;
-    assert!(matches!(fleet.ask(1, Request::Status { job, seen: None }), Reply::Job(_)));
-    let took = fleet.world.now() - began;
-    known::fails("ballots-slow-reads-after-a-blackout", "two writes", || {
-        assert!(took < write * 3 / 2, "two writes, in {took:?}")
-    });
-}
-
-#[test]
 fn an_idle_peer_finds_that_its_disk_hangs_and_that_it_is_mended() {
     let mut fleet = Stage::new(1, 8, Duration::from_millis(200), Vec::new());
     let victim = fleet.ranked[7];

@@ -14,7 +14,7 @@ const CALM: f64 = 4.0;
 pub struct Trial {
     pub fleet: Stage,
     pub job: JobId,
-    shown: Cost,
+    pub shown: Cost,
 }
 
 pub fn fleet(peers_per_site: usize) -> Stage {

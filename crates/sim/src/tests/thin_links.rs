@@ -144,3 +144,40 @@ fn a_peer_with_many_polls_under_way_repeats_each_less_often() {
     let polls = crossings(&fleet, &["read, and store"]).len() / 2;
     assert!(polls < 64 * 4, "{polls}");
 }
+
+/// Several better trees turn up in each of its round trips, which take half a second.
+fn with_trees_that_outrun_polls() -> Trial {
+    let mut trial = with_long_trees(3, 200_000);
+    trial.fleet.world.network.shape.round_trip_ms = 500;
+    assert!(trial.is_readable_at(0));
+    trial
+}
+
+#[test]
+fn a_poll_chases_no_tree_that_nobody_was_shown() {
+    let mut trial = with_trees_that_outrun_polls();
+    for machine in (0..9).cycle().take(27) {
+        trial.fleet.wait(1.0);
+        let (began, shown) = (trial.fleet.world.now(), trial.shown);
+        assert!(trial.is_readable_at(machine) && trial.shown < shown);
+        let took = trial.fleet.world.now() - began;
+        // One round trip is for word of the file's copies, and two are for the ballot.
+        assert!(took < Duration::from_millis(1900), "{took:?} at machine {machine}");
+    }
+}
+
+#[test]
+fn a_read_that_waits_for_new_keepers_answers_those_that_came_meanwhile() {
+    let Trial { mut fleet, job, .. } = with_trees_that_outrun_polls();
+    (0..9).for_each(|machine| fleet.world.crash(machine, Damage::None));
+    (0..9).for_each(|machine| fleet.world.boot(machine));
+    fleet.log.clear();
+    for id in [100, 101] {
+        fleet.wait(0.5);
+        fleet.world.tell(4, Event::Request(id, Request::Status { job, seen: None }));
+    }
+    fleet.wait(8.0);
+    let shown = fleet.log.iter().filter(|(.., seen)| matches!(seen, Sighting::Replied(_, Reply::Job(_))));
+    let times = Vec::from_iter(shown.map(|(time, ..)| *time));
+    assert!(times.len() == 2 && times[0] == times[1], "{times:?}");
+}

@@ -1,4 +1,5 @@
 //! Two peers poll for equally cheap trees, while a cheaper one reaches some keepers, or the keepers change.
+//! Or one polls for a cheaper tree, and others begin later with a dearer one.
 //!
 //! The real [`Poll`], [`Verdict`], [`PastBallots`] and [`Handover`] make every decision. A keeper may vote before it stores.
 
@@ -23,6 +24,7 @@ use std::sync::{Arc, LazyLock};
 const ONE_TREE: &str = "all that are shown one cost are shown one tree";
 const TWO_SITES: &str = "that very tree, or a cheaper one, was synced at two sites";
 const BOTH_ANSWERED: &str = "both can be shown the dearer cost";
+const NEVER_BACK: &str = "no poll shows a dearer tree than was shown before it began";
 const COST: u64 = 9;
 
 #[derive(Clone, Default)]
@@ -33,6 +35,8 @@ struct Race {
     improvements: u8,
     /// How often the polls may begin again or go to another round, in all.
     turns: u8,
+    /// How many polls may follow the second, each in its place. The first then has a cheaper tree.
+    later_polls: u8,
     slow_disks: bool,
     flaw: Option<Flaw>,
 }
@@ -49,6 +53,10 @@ struct State {
     synced: BTreeSet<(usize, u64, Vec<u8>)>,
     improvements: u8,
     turns: u8,
+    later_polls: u8,
+    /// The least that had been shown when the last of those began.
+    shown_before: Option<u64>,
+    has_gone_back: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,6 +64,7 @@ enum Action {
     Ask { poll: usize, machine: usize, stores: bool },
     Improve { machine: usize },
     Canvass { machine: usize },
+    PollAfresh,
 }
 
 fn keeper(machine: usize) -> Process {
@@ -93,6 +102,9 @@ impl State {
             self.store(machine, poll.value());
         }
         let (held, past, known) = &mut self.keepers[machine];
+        let outrun = past.on_vote(poll.value().mark(), held.mark(), true);
+        let is_skipped = past.has_nothing_shown_beyond(poll.value().mark(), held.mark(), epochs.digest())
+            && poll.skips_unshown();
         let vote = Vote {
             job: JOB,
             echo: Echo { round: poll.round(), ..Echo::default() },
@@ -103,8 +115,8 @@ impl State {
             ahead: None,
             elapsed: Default::default(),
             stored: Some(held.mark()),
-            outrun: past.on_vote(poll.value().mark(), held.mark(), true),
-            verdict: Some(held.clone()).filter(|_| poll.is_reading()),
+            outrun,
+            verdict: Some(held.clone()).filter(|_| poll.is_reading() && !is_skipped),
         };
         let mut merged = poll.value().clone();
         merged.merge_unread(held);
@@ -113,11 +125,22 @@ impl State {
         own.on_vote(keeper(machine).peer, &vote, &merged);
         let before = (own.round(), own.value().mark());
         if own.advance(&epochs.chain(*epochs.foundings().first()?)) && own.has_copies() {
+            let cost = own.value().mark().cost;
+            self.has_gone_back |= number == 1 && self.shown_before.is_some_and(|before| before < cost);
             self.shown.extend(own.value().best.iter().map(|tree| (tree.cost, tree.bytes.clone())));
         } else {
             self.turns += u8::from((own.round(), own.value().mark()) != before);
             self.polls[number] = Some((poll, epochs));
         }
+        Some(())
+    }
+
+    /// At a peer that has heard of the keepers, and not of the cheaper tree.
+    fn poll_afresh(&mut self) -> Option<()> {
+        let (_, epochs) = self.polls[1].take()?;
+        let poll = Poll::new(found(COST, 2), &epochs.chain(*epochs.foundings().first()?), 0);
+        self.polls[1] = Some((poll.into(), epochs));
+        (self.shown_before, self.later_polls) = (self.shown.first().map(|it| it.0), self.later_polls + 1);
         Some(())
     }
 
@@ -150,7 +173,8 @@ impl Model for Race {
         flaws::plant(self.flaw);
         let first: &Epoch = if self.machines < 3 { &OLD } else { &THREE };
         let epochs = Arc::new(Epochs::with_installed(first.clone()));
-        let poll = |name| Some((Poll::new(found(COST, name), &[first], 0).into(), epochs.clone()));
+        let cost = |name| COST - u64::from(name == 1 && self.later_polls > 0);
+        let poll = |name| Some((Poll::new(found(cost(name), name), &[first], 0).into(), epochs.clone()));
         let handover =
             || Handover::new(NEW.clone(), &proposed(), PeerId::for_test(0, 9), JobSet::default(), 0);
         vec![State {
@@ -161,6 +185,9 @@ impl Model for Race {
             synced: BTreeSet::new(),
             improvements: 0,
             turns: 0,
+            later_polls: 0,
+            shown_before: None,
+            has_gone_back: false,
         }]
     }
 
@@ -172,6 +199,7 @@ impl Model for Race {
             }
             actions.extend((state.improvements < self.improvements).then_some(Action::Improve { machine }));
         }
+        actions.extend((state.later_polls < self.later_polls).then_some(Action::PollAfresh));
         // The keepers of a phase are alike, so it asks them in one order.
         if let Some((handover, _)) = &state.handover {
             let mut subjects = handover.subjects(&[]).into_iter();
@@ -186,15 +214,16 @@ impl Model for Race {
         match action {
             Action::Ask { poll, machine, stores } => next.ask(poll, machine, stores)?,
             Action::Canvass { machine } => next.canvass(machine)?,
+            Action::PollAfresh => next.poll_afresh()?,
             Action::Improve { machine } => {
                 next.improvements += 1;
-                next.store(machine, &found(COST - 1, 3));
+                next.store(machine, &found(COST - 1 - u64::from(self.later_polls > 0), 3));
             }
         }
         // What cannot matter to this race would only multiply its states.
         next.keepers
             .iter_mut()
-            .filter(|_| self.improvements == 0)
+            .filter(|_| self.improvements + self.later_polls == 0)
             .for_each(|it| it.1 = PastBallots::default());
         next.synced.retain(|_| self.machines == 3);
         (next.turns <= self.turns).then_some(next)
@@ -213,9 +242,12 @@ impl Model for Race {
                         BTreeSet::from_iter(copies.map(|it| it.0)).len() >= 2
                     })
             }),
+            Property::always(NEVER_BACK, |_, state: &State| !state.has_gone_back),
             Property::sometimes(BOTH_ANSWERED, |race: &Self, state: &State| {
                 (state.polls == [None, None] && state.handover.is_none())
-                    && (state.improvements == race.improvements && state.shown.iter().all(|it| it.0 == COST))
+                    && (state.improvements == race.improvements && state.later_polls == race.later_polls)
+                    && state.shown.iter().filter(|it| it.0 == COST).count() == 1
+                    && state.shown.len() == 1 + usize::from(race.later_polls > 0)
             }),
         ]
     }
@@ -261,6 +293,16 @@ fn and_for_more_rounds() {
 #[test]
 fn and_while_the_keepers_change() {
     Race { machines: 2, ..Race::of_three(8) }.holds();
+}
+
+#[test]
+fn a_poll_skips_only_trees_that_nobody_was_shown() {
+    let of_three = Race { later_polls: 1, ..Race::of_three(3) };
+    let in_a_handover = Race { machines: 2, later_polls: 1, improvements: 1, ..Race::of_three(5) };
+    of_three.clone().holds();
+    in_a_handover.clone().holds();
+    of_three.finds(Flaw::SkipsShownTrees, NEVER_BACK);
+    in_a_handover.finds(Flaw::SkipsHandedTrees, NEVER_BACK);
 }
 
 #[test]

@@ -53,6 +53,8 @@ pub struct Keep {
     pub counts_files: bool,
     /// Whether it also wants any verdict that the mark does not cover.
     pub read: bool,
+    /// But for a cheaper tree that nobody can have been shown.
+    pub skips_unshown: bool,
     pub verdict: Option<Verdict>,
     /// The job's age. A poll reads and writes it too, so that a peer that has restarted shows no smaller one.
     pub elapsed: Duration,
