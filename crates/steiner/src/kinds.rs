@@ -1,7 +1,7 @@
 //! Every kind of task, so that a peer can run one from its blocks alone.
 
 use crate::branch::{ERRANDS, run_errand};
-use crate::lp::Stretch;
+use crate::lp::{Stretch, Tightening};
 use crate::probing::Window;
 use crate::schedule::new_solver;
 use crate::tasks::{self, Portable, Reader};
@@ -14,6 +14,7 @@ const KINDS: &[(&str, Runner)] = &[
     (Window::KIND, tasks::run::<Window>),
     (tiles::KIND, tiles::run),
     (Stretch::KIND, |task, interrupted| tasks::read(task, interrupted, Stretch::run)),
+    (Tightening::KIND, |task, interrupted| tasks::read(task, interrupted, Tightening::run)),
     (ERRANDS[0], |task, interrupted| run_errand(task, interrupted, new_solver)),
     (ERRANDS[1], |task, interrupted| run_errand(task, interrupted, new_solver)),
 ];

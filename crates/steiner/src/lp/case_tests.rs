@@ -114,6 +114,24 @@ fn the_gains_of_places_add_up_to_a_bound_that_the_checker_passes() {
     }
 }
 
+/// Nobody takes its tasks, so it runs each of them itself, from their blocks.
+#[test]
+fn leaves_that_travel_as_tasks_gain_as_much_and_pass_the_checker() {
+    use search::tasks::{Board, Notice};
+    let runner: search::tasks::Runner = |task, stop| crate::tasks::read(task, stop, super::Tightening::run);
+    for map in [hard_places, squares] {
+        let board = std::sync::Arc::new(Board::default());
+        board.attend();
+        let fleet = crate::share::Fleet { board: board.clone(), helpers: 5, runner };
+        let (pool, _) = crate::share::growing_pool(1, 1, fleet).unwrap();
+        let gaps = (0..12).map(|seed| pool.install(|| play(seed, &map(seed))));
+        let open = gaps.fold([0, 0], |sums, gaps| [sums[0] + gaps[0], sums[1] + gaps[1]]);
+        assert!(20 * open[1] < open[0], "gaps of {open:?}");
+        let finished = board.take_notices().into_iter().filter(|it| matches!(it, Notice::Finished(..)));
+        assert!(finished.count() > 20);
+    }
+}
+
 /// Streets from the root, none of which is needed. A search has charged the first arc of each, and only the last is in a row.
 #[test]
 fn steps_on_several_shards_move_the_arcs_that_are_only_charged() {

@@ -35,6 +35,14 @@ pub(super) struct Chains {
     has_taps: bool,
 }
 
+/// What another machine needs, beside their graph, to make the same chains.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub(super) struct Outline {
+    is_junction: Vec<bool>,
+    are_long: bool,
+    has_taps: bool,
+}
+
 impl Chains {
     /// Unless `may_join`, every edge is a chain of its own.
     pub fn new(digraph: &Digraph, may_join: bool) -> Self {
@@ -59,6 +67,15 @@ impl Chains {
     /// Those of a place that has some of these chains whole.
     pub fn of_place(&self, place: &Digraph, is_junction: Vec<bool>) -> Self {
         Self { are_long: self.are_long, ..Self::with_taps(place, is_junction, self.has_taps) }
+    }
+
+    pub fn outline(&self, digraph: &Digraph) -> Outline {
+        let is_junction = digraph.vertices().map(|vertex| self.junction(vertex).is_some()).collect();
+        Outline { is_junction, are_long: self.are_long, has_taps: self.has_taps }
+    }
+
+    pub fn of_outline(digraph: &Digraph, Outline { is_junction, are_long, has_taps }: Outline) -> Self {
+        Self { are_long, ..Self::with_taps(digraph, is_junction, has_taps) }
     }
 
     /// Every other vertex is a leaf, or lies along a street.

@@ -9,7 +9,7 @@ use search::Cost;
 /// An arc's number is that of [`crate::bound::arc`], so `arc ^ 1` is its reverse.
 pub type Arc = u32;
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Digraph {
     pub root: Vertex,
     /// The vertices that must be reached, without the root.
@@ -27,7 +27,8 @@ pub struct Digraph {
     pub sizes: std::sync::Arc<[Cost]>,
     /// If the root would be a leaf, or hangs from the plan, its toll. That stays on its edges, or a tree could use several for nothing.
     pub root_toll: Cost,
-    /// The graph, if the root is its hub.
+    /// The graph, if the root is its hub. A place asks only whether there is one.
+    #[serde(skip)]
     pub with_prizes: Option<std::sync::Arc<Graph>>,
     /// For each leaf the cost of its cheapest edge, which every tree pays, and 0 for all other vertices.
     tolls: std::sync::Arc<[Cost]>,

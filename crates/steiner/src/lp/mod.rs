@@ -50,8 +50,8 @@ mod working_set;
 mod zero_half;
 
 pub(crate) use ascent::first_cuts;
-pub(crate) use cut_lp::Stretch;
 pub use cut_lp::{CutLp, Endgame, Paused, Rivals, Standing, threads_for};
+pub(crate) use cut_lp::{Stretch, Tightening};
 #[cfg(test)]
 pub(crate) use mesh::tests::mesh;
 pub use saved::Saved;

@@ -19,7 +19,7 @@ pub(super) struct RowList(Range<usize>);
 
 /// A row comes after its parts.
 #[derive(Default, Serialize, Deserialize)]
-struct Written {
+pub(super) struct Written {
     /// With how many plus arcs, minus arcs and parts each has.
     heads: Vec<(Kind, [u32; 3])>,
     /// Those arcs and parts, each as the step from the number before, which is mostly short.
@@ -33,6 +33,13 @@ struct Written {
     /// Equal rounded rows may have parts that hold in different cases, so the address of those counts.
     #[serde(skip)]
     places: FxHashMap<(u64, Kind, usize, Option<u64>), u32>,
+    /// The rows that the reader has already, by name. They come before all others.
+    #[serde(skip)]
+    known: FxHashMap<u64, u32>,
+    #[serde(skip)]
+    first: u32,
+    #[serde(skip)]
+    omits_parts: bool,
 }
 
 impl RowTable {
@@ -54,23 +61,32 @@ impl RowTable {
     pub fn into_rows(self) -> Vec<Row> {
         self.rows
     }
-}
 
-impl Serialize for RowTable {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut written, mut last) =
-            (Written { names: self.keeps_names.then(Vec::new), ..Written::default() }, 0);
-        written.places.reserve(self.rows.len());
+    /// For a reader that has the `known` rows. One that will prove no row needs no parts.
+    pub fn write(&self, known: &[Row], omits_parts: bool) -> Written {
+        let (names, first) = (self.keeps_names.then(Vec::new), known.len() as u32);
+        let known = known.iter().map(|row| row.name).zip(0..).collect();
+        let (mut written, mut last) = (Written { names, known, first, omits_parts, ..Written::default() }, 0);
+        written.places.reserve(self.rows.len().saturating_sub(first as usize));
         for row in &self.rows {
             let step = step_to(written.place(row), &mut last);
             written.listed.push((step, row.idle, (row.dual > 0.0).then_some(row.dual)));
         }
-        written.serialize(serializer)
+        written
+    }
+}
+
+impl Serialize for RowTable {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.write(&[], false).serialize(serializer)
     }
 }
 
 impl Written {
     fn place(&mut self, row: &Row) -> u32 {
+        if let Some(&place) = self.known.get(&row.name) {
+            return place;
+        }
         let key = (
             row.fingerprint,
             row.kind,
@@ -80,19 +96,21 @@ impl Written {
         if let Some(&place) = self.places.get(&key) {
             return place;
         }
-        let parts = Vec::from_iter(row.parts().iter().map(|part| self.place(part)));
-        let place = self.heads.len() as u32;
+        let parts = if self.omits_parts { &[] } else { row.parts() };
+        let parts = Vec::from_iter(parts.iter().map(|part| self.place(part)));
+        let place = self.first + self.heads.len() as u32;
         self.heads.push((row.kind, [row.plus(), row.minus(), &parts].map(|list| list.len() as u32)));
         self.steps.extend(row.arcs().iter().chain(&parts).map(|&number| step_to(number, &mut self.last)));
         self.names.iter_mut().for_each(|names| names.push(row.name));
         self.places.insert(key, place);
         place
     }
-}
 
-impl From<Written> for RowTable {
-    fn from(Written { heads, steps, names, listed, .. }: Written) -> Self {
-        let (mut rows, mut last) = (Vec::<Row>::with_capacity(heads.len()), 0);
+    /// Given the rows that its writer took to be `known`.
+    pub fn read(self, known: &[Row]) -> RowTable {
+        let Self { heads, steps, names, listed, .. } = self;
+        let (mut rows, mut last) = (known.to_vec(), 0);
+        rows.reserve(heads.len());
         let mut numbers = steps.into_iter().map(|step| take_step(step, &mut last));
         for (kind, counts) in heads {
             let [plus, minus, parts] =
@@ -100,7 +118,7 @@ impl From<Written> for RowTable {
             let mut row = Row::new(kind, plus, minus);
             row.parts =
                 (!parts.is_empty()).then(|| parts.iter().map(|&at| rows[at as usize].clone()).collect());
-            row.name = names.as_ref().map_or(row.name, |names| names[rows.len()]);
+            row.name = names.as_ref().map_or(row.name, |names| names[rows.len() - known.len()]);
             rows.push(row);
         }
         let mut last = 0;
@@ -109,7 +127,13 @@ impl From<Written> for RowTable {
             (row.idle, row.dual) = (idle, dual.unwrap_or(0.0));
             row
         };
-        Self { rows: listed.into_iter().map(row).collect(), keeps_names: names.is_some() }
+        RowTable { rows: listed.into_iter().map(row).collect(), keeps_names: names.is_some() }
+    }
+}
+
+impl From<Written> for RowTable {
+    fn from(written: Written) -> Self {
+        written.read(&[])
     }
 }
 

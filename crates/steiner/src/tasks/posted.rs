@@ -21,7 +21,11 @@ pub struct Posted<T>(Batch, Runner, PhantomData<T>);
 impl<T: Reader> Posted<T> {
     /// `None` unless this thread has a fleet.
     pub fn new(blocks: &[Block], tasks: impl IntoIterator<Item = T>) -> Option<Self> {
-        let task = |task: T| Task::new(T::KIND, [blocks, &[block(&task)]].concat());
+        Self::with_own_blocks(tasks.into_iter().map(|task| (blocks.to_vec(), task)))
+    }
+
+    pub fn with_own_blocks(tasks: impl IntoIterator<Item = (Vec<Block>, T)>) -> Option<Self> {
+        let task = |(blocks, task)| Task::new(T::KIND, [blocks, vec![block(&task)]].concat());
         let fleet = share::fleet()?;
         Some(Self(fleet.board.post(tasks.into_iter().map(task).collect()), fleet.runner, PhantomData))
     }

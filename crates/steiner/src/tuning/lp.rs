@@ -65,6 +65,12 @@ pub(crate) const PROBE_GOOD_ENOUGH: f64 = 0.2;
 
 /// A smaller LP's rounds are over before another machine could answer.
 pub(crate) const ABROAD_FEWEST_EDGES: usize = if cfg!(test) { 20 } else { 30_000 };
+/// So are those of a place with fewer rows.
+pub(crate) const LEAF_TASK_FEWEST_ROWS: usize = if cfg!(test) { 1 } else { 4000 };
+/// A leaf has so many rounds in one task, since its way there and back takes a tenth of one.
+pub(crate) const LEAF_TASK_ROUNDS: u32 = 2;
+/// A planner's thread could not pack and unpack the leaves of more.
+pub(crate) const LEAF_TASKS_MOST_HELPERS: usize = 32;
 /// What the flows are taken to need, until a round has measured it.
 pub(crate) const FIRST_FLOW_WORK_PER_EDGE: u64 = 2000;
 /// The work that one thread does while the values reach the helpers of its site: in all, and for each edge.

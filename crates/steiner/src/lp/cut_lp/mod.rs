@@ -13,6 +13,7 @@ mod state;
 mod stretches;
 mod sweeping;
 
+pub(crate) use endgame::Tightening;
 pub use endgame::{Endgame, Rivals, Standing};
 pub use resuming::Paused;
 pub(crate) use stretches::Stretch;
@@ -70,6 +71,7 @@ pub struct CutLp {
     aim: std::sync::Arc<[bool]>,
     /// Whether it is one place of another LP.
     is_place: bool,
+    origin: Option<std::sync::Arc<state::Origin>>,
     inequalities: Inequalities,
     feeds: bool,
     /// The gap when it last looked for arcs to rule out.
@@ -88,6 +90,7 @@ impl CutLp {
             digraph,
             chains: self.chains.clone(),
             abroad: None,
+            origin: None,
             rows: vec![],
             values,
             round: Round::Due,

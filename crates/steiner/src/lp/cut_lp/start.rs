@@ -130,6 +130,7 @@ impl CutLp {
             abroad: None,
             aim: [].into(),
             is_place: false,
+            origin: None,
             inequalities: Inequalities::default(),
             feeds,
             last_gap: f64::INFINITY,

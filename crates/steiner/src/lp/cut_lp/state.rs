@@ -1,6 +1,6 @@
 //! What an LP remembers between the calls of a round.
 
-use crate::lp::gradient::Run;
+use crate::lp::gradient::{Run, Steps};
 use crate::lp::mesh::MeshLp;
 use crate::lp::row::Row;
 use crate::lp::visits::Visits;
@@ -15,6 +15,15 @@ pub(super) struct Abroad {
     pub(super) first_sinks: usize,
     /// Of the last round's flows, wherever they ran.
     pub flow_work: AtomicU64,
+}
+
+/// A place as other machines have it, before any decision.
+pub(super) struct Origin {
+    pub(super) block: Block,
+    pub(super) rows: Vec<Row>,
+    pub(super) alive: Vec<bool>,
+    pub(super) sinks: usize,
+    pub(super) steps: Steps,
 }
 
 #[derive(Default)]

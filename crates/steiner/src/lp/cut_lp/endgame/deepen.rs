@@ -3,8 +3,9 @@
 //! A step is one round for as many leaves and sides as can be tightened at once, each on one thread, since a small LP
 //! gains little from more. So a leaf waits as soon as others are worse, and a better tree may yet close it for nothing.
 
+use super::abroad::{tighten_all, width};
 use super::quota::Quota;
-use super::tips::{Goal, State, Tip, tighten_all, width};
+use super::tips::{Goal, State, Tip};
 use crate::effort::Effort;
 use crate::lp::cases::Case;
 use crate::tuning::{
@@ -56,9 +57,10 @@ impl Deepening {
         open.retain(|leaf| {
             !tip(leaf).trials.is_empty() || tip(leaf).urgency() >= least && !is_blocked(tip(leaf))
         });
-        let mut chosen = self.choose(open, count, goal, effort);
+        let width = open.first().map_or(1, |leaf| width(tip(leaf), effort));
+        let mut chosen = self.choose(open, [count, width], goal, effort);
         let loose = Vec::from_iter(chosen.iter_mut().flat_map(|leaf| tip_mut(leaf).due_for_a_round()));
-        let (before, at_once) = (effort.spent(), loose.len().clamp(1, width(effort)) as u64);
+        let (before, at_once) = (effort.spent(), loose.len().clamp(1, width) as u64);
         tighten_all(loose, goal, quota, effort);
         match self.spent > 0 || chosen.iter().any(|leaf| !tip(leaf).trials.is_empty()) {
             true => self.spent += (effort.spent() - before) / (at_once / 2).max(1),
@@ -77,7 +79,7 @@ impl Deepening {
     fn choose<'a>(
         &mut self,
         mut open: Vec<&'a mut Case<Tip>>,
-        count: usize,
+        [count, width]: [usize; 2],
         goal: Goal,
         effort: &mut Effort,
     ) -> Vec<&'a mut Case<Tip>> {
@@ -95,7 +97,7 @@ impl Deepening {
         open.iter_mut().for_each(|leaf| tip_mut(leaf).screen(goal, false));
         let busy = open.iter_mut().filter(|leaf| !tip(leaf).trials.is_empty() && !tip(leaf).is_screening);
         let busy: usize = busy.map(|leaf| tip_mut(leaf).due_for_a_round().len()).sum();
-        let (mut free, mut chosen) = (width(effort).saturating_sub(busy), vec![]);
+        let (mut free, mut chosen) = (width.saturating_sub(busy), vec![]);
         for leaf in open {
             let tip = tip_mut(leaf);
             if free > 0 && has_budget && tip.only_lags() {

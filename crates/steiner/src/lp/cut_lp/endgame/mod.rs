@@ -3,6 +3,7 @@
 //! It has a copy of the LP. What a place's search proves is taken off the costs of that copy, so the rest goes on
 //! beside it, and no doubt multiplies another. See `journal/endgame.md`.
 
+mod abroad;
 mod cells;
 mod deepen;
 mod districts;
@@ -34,6 +35,7 @@ use crate::tuning::{
     ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
     STREETS_CASES_WORK_FACTOR,
 };
+pub(crate) use abroad::Tightening;
 use pass::Pass;
 pub(super) use paused::PausedEndgame;
 use search::Cost;

@@ -16,7 +16,7 @@ pub(super) struct PausedTips {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct PausedTip {
+pub(super) struct PausedTip {
     relaxation: PausedLp,
     lemmas: Option<std::sync::Arc<Lemmas>>,
     gap: f64,
@@ -48,7 +48,7 @@ impl PausedTips {
 }
 
 impl PausedTip {
-    fn new(tip: &Tip, table: &mut RowTable) -> Self {
+    pub fn new(tip: &Tip, table: &mut RowTable) -> Self {
         let Tip { gap, guess, state, was_rival, is_screening, .. } = *tip;
         let (relaxation, tried) =
             (PausedLp::new(&tip.relaxation, table), tip.tried.iter().copied().collect());
@@ -71,7 +71,7 @@ impl PausedTip {
     }
 
     /// `blank` has this leaf's decisions, and has yet to pay for its lemmas.
-    fn resume(self, mut blank: CutLp, depth: u32, table: &[Row]) -> Tip {
+    pub fn resume(self, mut blank: CutLp, depth: u32, table: &[Row]) -> Tip {
         let Self {
             relaxation,
             lemmas,

@@ -16,6 +16,10 @@ impl Quota {
         self.spent.fetch_add(work, Relaxed);
     }
 
+    pub fn left(&self) -> u64 {
+        self.most.saturating_sub(self.spent.load(Relaxed))
+    }
+
     pub fn is_used_up(&self) -> bool {
         self.spent.load(Relaxed) >= self.most
     }

@@ -6,7 +6,7 @@ use super::whole::{Search, Start, Whole};
 use crate::effort::Effort;
 use crate::lp::cases::{Case, Cases, Decisions, Leaf};
 use crate::lp::cut_lp::CutLp;
-use crate::lp::cut_lp::state::Round;
+use crate::lp::cut_lp::state::{Origin, Round};
 use crate::lp::digraph::Arc;
 use crate::lp::place::{Ledger, Names, Ranks, Set, begun_by};
 use crate::lp::row::Row;
@@ -50,7 +50,9 @@ impl<'a> Small<'a> {
             is_place: true,
             ..own
         };
-        Self { whole, plan, place, names, blank, given }
+        let origin =
+            Origin::of(&blank, given.iter().enumerate().map(|(index, row)| names.own_row(row, index)));
+        Self { whole, plan, place, names, blank: CutLp { origin, ..blank }, given }
     }
 
     /// In place of [`Self::tips`], for a visit that has its own.

@@ -205,16 +205,6 @@ impl Tip {
     }
 }
 
-/// How many leaves or sides can be tightened at once.
-pub(super) fn width(effort: &Effort) -> usize {
-    effort.threads()
-}
-
-/// All work on the LPs of leaves and sides goes through this.
-pub(super) fn tighten_all(tips: Vec<&mut Tip>, goal: Goal, quota: &Quota, effort: &mut Effort) {
-    effort.share(tips, |tip, effort| tip.tighten(goal, quota, effort));
-}
-
 impl CutLp {
     /// Takes what they charge off its costs.
     pub(super) fn pay_for(&mut self, lemmas: &Lemmas) {
