@@ -30,7 +30,7 @@ pub struct Bounding {
     /// Each vertex's parent in the best plan of its area.
     pub wishes: Vec<Vertex>,
     pub certificates: BTreeMap<Area, ByteBuf>,
-    /// An attempt has ended since the last bookmark.
+    /// An attempt has ended, or an area has begun again, since the last bookmark.
     pub has_news: bool,
     open: BTreeMap<Area, Open>,
     settings: Settings,
@@ -90,7 +90,9 @@ impl Bounding {
         let stays = |area: &Area| self.partition.shown[*area as usize].is_some();
         self.open.retain(|area, _| stays(area));
         self.certificates.retain(|area, _| stays(area));
-        self.cut_out(division)
+        let count = self.cut_out(division);
+        self.has_news |= count > 0;
+        count
     }
 
     fn cut_out(&mut self, division: &Division) -> usize {

@@ -2,7 +2,10 @@
 
 use crate::forest::{join, leader};
 use crate::map::Map;
-use crate::tuning::{GAIN_OF_THREADS, LEAST_DENSITY, MOST_SITES, SITES_PER_GROWTH, SMALL_AREA};
+use crate::tuning::{
+    GAIN_OF_THREADS, LEAST_DENSITY, MOST_SITES, NARROW_GAP_PPM, SITES_PER_GROWTH, SMALL_AREA,
+    THREADS_FOR_A_NARROW_GAP,
+};
 use crate::watershed::{Area, Watershed};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -11,7 +14,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 /// How many sites an area of several exchanges may have, so that so many threads do not wait for it.
-pub fn most_sites(sites: usize, threads: usize) -> usize {
+/// But the borders within a city lose more than a narrow gap allows, so for that those threads had better wait.
+pub fn most_sites(sites: usize, threads: usize, gap_ppm: u32) -> usize {
+    let threads = if gap_ppm < NARROW_GAP_PPM { threads.min(THREADS_FOR_A_NARROW_GAP) } else { threads };
     (sites * GAIN_OF_THREADS / threads).clamp(MOST_SITES[0], MOST_SITES[1])
 }
 

@@ -78,7 +78,8 @@ impl Planner {
         let Some(forest) = opening::first_plan(&map, settings, context, pool)? else { return Ok(None) };
         tracing::debug!(cost = forest.cost(), at = ?born.elapsed(), "first plan");
         showing.offer(&forest, true, pool);
-        let limit = |sites| limits.most_sites.unwrap_or_else(|| clustering::most_sites(sites, all));
+        let gap_ppm = context.gap_ppm();
+        let limit = |sites| limits.most_sites.unwrap_or_else(|| clustering::most_sites(sites, all, gap_ppm));
         let divided = beside(pool, context, || opening::divide(map, forest, limit));
         let Some((division, most_sites)) = divided else { return Ok(None) };
         let mut sites = clustering::sites(&division.map, &division.watershed);
@@ -246,9 +247,8 @@ impl Planner {
     fn is_near(&self, context: &dyn Context) -> bool {
         let Some(bounding @ Bounding { partition, .. }) = &self.bounding else { return false };
         let cost = self.division.forest.cost();
-        let asks_for_proof = context.best().is_some_and(|best| context.cutoff() >= best.cost);
         bounding.untried() == 0 && partition.own_gaps() < partition.bound() / COST_PER_LAST_GAP
-            || asks_for_proof && cost.saturating_sub(self.showing.bound()) <= cost / COST_PER_NEAR_GAP
+            || context.gap_ppm() == 0 && cost.saturating_sub(self.showing.bound()) <= cost / COST_PER_NEAR_GAP
     }
 
     /// Borders are rehearsed once nearly all their areas have a plan of their own.
@@ -326,7 +326,10 @@ impl Planner {
                 let Bounding { partition, wishes, .. } = &*bounding;
                 showing.keep(partition);
                 let (pinned, _) = regret::pins(partition, &regret::all(division, partition, wishes), is_near);
-                bounding.redraw(division, &pinned)
+                let count = bounding.redraw(division, &pinned);
+                // Whatever keeps a last loss from going, it cannot outlast all pins.
+                let is_stuck = bounding.is_closed() && bounding.partition.bound() < division.forest.cost();
+                if is_stuck { bounding.redraw(division, &vec![false; pinned.len()]) } else { count }
             }
             None => bounding.insert(Bounding::first(division, settings(instance))).untried(),
         });
@@ -337,7 +340,8 @@ impl Planner {
             return Ok(None);
         }
         self.post_attempts(context, pool)?;
-        if count > 0 { self.mark(context, pool) } else { GO_ON }
+        // Near a proof a few areas begin again every few seconds, and a bookmark is of all.
+        if count > 0 && !is_near { self.mark(context, pool) } else { GO_ON }
     }
 
     fn is_mark_due(&self, context: &dyn Context) -> bool {

@@ -74,9 +74,9 @@ pub fn pins(partition: &Partition, regrets: &[Regret], is_near: bool) -> (Vec<bo
     // The time that an area would take again could narrow the others' gaps by about so much a second.
     let rate = partition.own_gaps() as f64 / work.max(f64::MIN_POSITIVE);
     let stake = |own: &Option<Shown>| match own {
-        Some(own) if own.attempts == 0 => Cost::MAX,
         // A proof has to pay for that start anyway, and all work until then is lost.
         Some(_) if is_near => 1,
+        Some(own) if own.attempts == 0 => Cost::MAX,
         Some(own) => stake(own.gap().max((rate * own.work.as_secs_f64()) as Cost), own.cost),
         None => 0,
     };
@@ -97,10 +97,14 @@ pub fn pins(partition: &Partition, regrets: &[Regret], is_near: bool) -> (Vec<bo
     };
     // New prices seldom stop at one border, so the cheapest of the others go along.
     if is_near {
-        let tried = || partition.areas().filter(|(_, own)| own.attempts > 0);
-        let longest =
-            tried().filter(|it| !pinned[it.0 as usize]).map(|it| it.1.work).max().unwrap_or_default();
-        let quick = tried().filter(|(_, own)| !own.is_open() && own.work * WORK_PER_FELLOW <= longest);
+        let longest = partition
+            .areas()
+            .filter(|it| !pinned[it.0 as usize])
+            .map(|it| it.1.work)
+            .max()
+            .unwrap_or_default();
+        let quick =
+            partition.areas().filter(|(_, own)| !own.is_open() && own.work * WORK_PER_FELLOW <= longest);
         quick.for_each(|(area, _)| pinned[area as usize] = false);
         return (pinned, loss);
     }
@@ -112,4 +116,21 @@ pub fn pins(partition: &Partition, regrets: &[Regret], is_near: bool) -> (Vec<bo
         (pinned[area], spare) = (false, rest);
     }
     (pinned, loss)
+}
+
+#[test]
+fn near_a_proof_a_cent_begins_a_city_again_but_no_other_city_goes_along() {
+    let area = |seconds, gap: Cost| {
+        let (work, cost) = (std::time::Duration::from_secs(seconds), 1 << 32);
+        Some(Shown { attempts: 3, work, cost, bound: cost - gap, ..Shown::default() })
+    };
+    // Two cities, a town that is closed, and two villages.
+    let shown = vec![area(80, 500_000), area(80, 0), area(20, 0), area(1, 0), area(1, 0)];
+    let division = proof::format::Division { area_of: Vec::new(), subtours: Vec::new() };
+    let partition = Partition { division, shown };
+    for loss in [1, 100_000] {
+        let regrets = [Regret { changes: Vec::new(), loss, areas: vec![0, 3] }];
+        assert_eq!(pins(&partition, &regrets, false), (vec![true; 5], 0));
+        assert_eq!(pins(&partition, &regrets, true), (vec![false, true, true, false, false], loss));
+    }
 }

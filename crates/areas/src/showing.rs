@@ -17,6 +17,8 @@ pub struct Showing {
     reading: Option<JoinHandle<()>>,
     /// In each region, the areas that have shown the most. So the bound never waits for one that has begun again.
     best: Option<Arc<Partition>>,
+    /// The bound of the areas that it last took from.
+    kept: Cost,
     made: FileHashes,
     /// The last that were taken up to be passed on, without the file's offset.
     cost: Option<Cost>,
@@ -30,9 +32,9 @@ impl Showing {
     pub fn new(instance: Arc<steiner::Instance>) -> Self {
         let (read, builder) = (instance.clone(), std::thread::Builder::new().stack_size(WORKER_STACK_BYTES));
         let reading = builder.spawn(move || drop(read.checkers_reading())).ok();
-        let (best, made, cost, bound, mixing) = Default::default();
+        let (best, kept, made, cost, bound, mixing) = Default::default();
         let (offering, checking) = (Background::new(), Background::new());
-        Self { instance, reading, best, made, cost, bound, offering, mixing, checking }
+        Self { instance, reading, best, kept, made, cost, bound, offering, mixing, checking }
     }
 
     pub fn bound(&self) -> Cost {
@@ -66,6 +68,7 @@ impl Showing {
 
     /// Remembers what the areas show, before any of them begins again.
     pub fn keep(&mut self, partition: &Partition) {
+        self.kept = partition.bound();
         self.mixing.run(|| match &mut self.best {
             Some(best) => Arc::make_mut(best).take_better(partition),
             None => self.best = Some(Arc::new(partition.clone())),
@@ -77,7 +80,8 @@ impl Showing {
         if !at_once && self.reading.as_ref().is_some_and(|it| !it.is_finished()) {
             return false;
         }
-        if at_once || self.mixing.is_due(true) && self.checking.is_due(true) {
+        let has_news = partition.bound() != self.kept;
+        if at_once || has_news && self.mixing.is_due(true) && self.checking.is_due(true) {
             pool.install(|| self.keep(partition));
         }
         let Some(best) = &self.best else { return false };

@@ -18,6 +18,9 @@ pub const LEAST_SITES_TO_CLUSTER: usize = 10_000;
 pub const LEAST_DENSITY: usize = 200;
 /// About how much sooner one large area is solved on any number of threads than on one.
 pub const GAIN_OF_THREADS: usize = 2;
+/// For a gap under so many millionths, areas are as large as for so many threads, however many more there are.
+pub const NARROW_GAP_PPM: u32 = 500;
+pub const THREADS_FOR_A_NARROW_GAP: usize = 32;
 /// In one rehearsal an area may grow to so many sites, or by one for each so many that it has.
 pub const SMALL_AREA: usize = 20_000;
 pub const SITES_PER_GROWTH: usize = 4;

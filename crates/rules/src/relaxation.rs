@@ -172,6 +172,10 @@ impl Context for Relaxed<'_, '_> {
         self.outer.borrow().helpers()
     }
 
+    fn gap_ppm(&self) -> u32 {
+        self.outer.borrow().gap_ppm()
+    }
+
     fn board(&self) -> Arc<Board> {
         self.outer.borrow().board()
     }

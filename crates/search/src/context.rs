@@ -44,6 +44,11 @@ pub trait Context {
     fn board(&self) -> Arc<Board> {
         Arc::default()
     }
+
+    /// A presolve's job ends once its bounds are within so many millionths. That may guide its work, but never what it proves.
+    fn gap_ppm(&self) -> u32 {
+        0
+    }
 }
 
 /// A context that holds no solution and keeps none. It is interrupted once its function says so.

@@ -74,6 +74,8 @@ pub struct Means {
     pub most_threads: usize,
     /// About how many threads of other peers would take its tasks.
     pub helpers: usize,
+    /// The gap that will do.
+    pub gap_ppm: u32,
 }
 
 /// A presolve with all that it has in memory.

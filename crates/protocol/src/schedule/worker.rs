@@ -397,6 +397,10 @@ impl Context for Window<'_> {
         self.inbox.means.get().helpers
     }
 
+    fn gap_ppm(&self) -> u32 {
+        self.inbox.means.get().gap_ppm
+    }
+
     fn board(&self) -> Arc<Board> {
         self.inbox.board.clone()
     }

@@ -111,5 +111,6 @@ pub fn within_memory(job: &Job, threads: usize, helpers: usize, out: &Outbox) ->
         0 | 1 => (1, 0),
         times => (PRESOLVE_THREADS_PER_FIT.saturating_mul(times).min(out.threads().max(1)), helpers),
     };
-    Means { threads: threads.clamp(1, most_threads), most_threads, helpers }
+    let gap_ppm = job.spec.options.gap_ppm.unwrap_or(0);
+    Means { threads: threads.clamp(1, most_threads), most_threads, helpers, gap_ppm }
 }
