@@ -1,8 +1,9 @@
 //! A Steiner instance that is divided into areas where that pays, and is otherwise left to the plain solver.
 
 use crate::bookmark::{Bookmark, Nested};
-use crate::plan::{Plan, Proved};
+use crate::plan::{Made, Plan, Proved};
 use crate::planner::{Limits, Planner};
+use crate::showing::Showing;
 use crate::task::run_task;
 use crate::tuning::{
     FIRST_MARK, LEAST_SITES, LEAST_SITES_TO_CLUSTER, MANY_EDGES, MARK_EVERY, MOST_SHARE_OF_ONE_AREA,
@@ -28,6 +29,7 @@ pub struct Divisible {
     whole: Arc<steiner::Instance>,
     is_forced: bool,
     limits: Limits,
+    made: Made,
 }
 
 impl Divisible {
@@ -36,13 +38,14 @@ impl Divisible {
         if std::env::var_os("GRIDWISE_TEST_AREAS").is_some() {
             return Self::forced(whole);
         }
-        Self { whole, is_forced: false, limits: LIMITS }
+        Self { whole, is_forced: false, limits: LIMITS, made: Made::default() }
     }
 
     /// It is divided however small or lopsided it is, so that a test needs no country. A small one keeps all its borders.
     pub fn forced(whole: Arc<steiner::Instance>) -> Self {
         let most_sites = (whole.sites().groups.len() < LEAST_SITES_TO_CLUSTER).then_some(0);
-        Self { whole, is_forced: true, limits: Limits { most_share: 1.0, most_sites, ..LIMITS } }
+        let limits = Limits { most_share: 1.0, most_sites, ..LIMITS };
+        Self { whole, is_forced: true, limits, made: Made::default() }
     }
 
     /// A town is then treated as a country is: its areas merge up to so many sites, they run out of time,
@@ -51,6 +54,7 @@ impl Divisible {
         Self {
             whole,
             is_forced: true,
+            made: Made::default(),
             limits: Limits {
                 most_share: 1.0,
                 most_sites: Some(most_sites),
@@ -100,7 +104,7 @@ impl search::Instance for Divisible {
 
     fn open(&self, plan: &[u8]) -> Result<Arc<dyn search::Plan>, Failure> {
         match Proved::decode(plan) {
-            Some(proved) => Ok(Arc::new(Plan::open(self.whole.clone(), proved?)?)),
+            Some(proved) => Ok(Arc::new(Plan::open(self.whole.clone(), proved?, &self.made)?)),
             None => self.whole.open(plan),
         }
     }
@@ -160,16 +164,17 @@ impl Presolver for Either {
                 .map_err(Failure::of_thread)?,
         };
         let (whole, limits) = (self.instance.whole.clone(), self.instance.limits);
+        let showing = || Showing::new(whole.clone(), self.instance.made.clone());
         let planner = match std::mem::replace(&mut self.way, Way::Undecided) {
             Way::Divided(planner) => Some(planner),
-            Way::Marked(bookmark) => Some(Planner::resume(whole, *bookmark, &pool, limits)?.into()),
+            Way::Marked(bookmark) => Some(Planner::resume(showing(), *bookmark, &pool, limits)?.into()),
             _ => {
                 whole
                     .start()
                     .and_then(|start| start.solution.clone())
                     .into_iter()
                     .for_each(|it| context.offer(it));
-                Planner::begin(whole, context, &pool, limits)?.map(Box::new)
+                Planner::begin(showing(), context, &pool, limits)?.map(Box::new)
             }
         };
         if let Some(mut planner) = planner

@@ -1,11 +1,12 @@
 //! A map whose areas are all proved. It leaves nothing to search.
 
 use crate::codec::{damaged, decode, encode};
+use crate::solver::lock;
 use proof::format::{Claim, Division, Record};
 use proof::{AreaReceipt, Areas, FileHashes, frame};
 use search::{Cost, Failure, Problem, Receipt, Solution};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use steiner::Assurance;
 
 /// The number of this format among stored plans. The plain solver has those before it.
@@ -42,18 +43,22 @@ fn framed(record: &Record) -> Result<Vec<u8>, Failure> {
     frame::encode(record).map_err(|error| Failure(format!("cannot write the certificate: {error}")))
 }
 
+/// The checker's memory of the areas' files. With that of the last bound, a country's plan opens in a tenth of the time.
+pub type Made = Arc<Mutex<FileHashes>>;
+
 /// What the checker makes of the areas' receipts, with the solver's offset. `None` if the job is not verified.
 pub fn checked_bound(
     instance: &steiner::Instance,
     division: &Division,
     receipts: &[AreaReceipt],
-    made: &mut FileHashes,
+    made: &Made,
 ) -> Result<Option<Cost>, Failure> {
     let Some(file) = instance.checkers_reading().transpose()? else { return Ok(None) };
-    Ok(Some(
-        Areas::new(&file, division).map_err(rejected)?.lower_bound(receipts, made)
-            + search::Instance::offset(instance),
-    ))
+    let (areas, mut hashes) =
+        (Areas::new(&file, division).map_err(rejected)?, std::mem::take(&mut *lock(made)));
+    let bound = areas.lower_bound(receipts, &mut hashes);
+    *lock(made) = hashes;
+    Ok(Some(bound + search::Instance::offset(instance)))
 }
 
 fn rejected(why: impl std::fmt::Display) -> Failure {
@@ -68,14 +73,14 @@ pub struct Plan {
 
 impl Plan {
     /// It opens only if the checker finds its solution optimal.
-    pub fn open(instance: Arc<steiner::Instance>, proved: Proved) -> Result<Self, Failure> {
+    pub fn open(instance: Arc<steiner::Instance>, proved: Proved, made: &Made) -> Result<Self, Failure> {
         let Proved { solution, division, receipts, records } = proved;
         let mut tree = instance.checkers_tree(&solution.bytes).ok_or_else(damaged)?;
         if let Some(file) = instance.checkers_reading().transpose()? {
             // The checker looks each up among its own, which are in this order.
             tree.sort_unstable_by_key(|&[a, b]| a.min(b));
             let cost = file.cost_of(&tree).map_err(rejected)?;
-            let bound = checked_bound(&instance, &division, &receipts, &mut FileHashes::default())?;
+            let bound = checked_bound(&instance, &division, &receipts, made)?;
             if cost != solution.cost || bound < Some(cost) {
                 return Err(rejected(format_args!(
                     "the tree costs {cost}, but its areas show only {}",

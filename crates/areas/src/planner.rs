@@ -67,12 +67,12 @@ const GO_ON: Step = Ok(Some(Slice::Paused));
 impl Planner {
     /// From the best plan that is held, or else from a heuristic's. `None` if the map had better be solved whole.
     pub fn begin(
-        instance: Arc<steiner::Instance>,
+        mut showing: Showing,
         context: &dyn Context,
         pool: &ThreadPool,
         limits: Limits,
     ) -> Result<Option<Self>, Failure> {
-        let mut showing = Showing::new(instance.clone());
+        let instance = showing.instance.clone();
         let (born, settings, all) = (Instant::now(), settings(&instance), threads(context, pool).all);
         let map = Map::new(instance);
         let Some(forest) = opening::first_plan(&map, settings, context, pool)? else { return Ok(None) };
@@ -97,12 +97,12 @@ impl Planner {
     }
 
     pub fn resume(
-        instance: Arc<steiner::Instance>,
+        showing: Showing,
         (bookmark, nested): (Bookmark, Nested),
         pool: &ThreadPool,
         limits: Limits,
     ) -> Result<Self, Failure> {
-        let showing = Showing::new(instance.clone());
+        let instance = showing.instance.clone();
         let settings = settings(&instance);
         pool.install(|| {
             let (division, partition, wishes) = bookmark.open(Map::new(instance))?;

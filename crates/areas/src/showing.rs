@@ -3,36 +3,35 @@
 use crate::chore::{Background, Chore};
 use crate::forest::Forest;
 use crate::partition::Partition;
-use crate::plan;
+use crate::plan::{self, Made};
 use crate::tuning::GAP_PER_URGENT_GAIN;
-use proof::FileHashes;
 use rayon::ThreadPool;
 use search::{Context, Cost, Failure, Instance as _, Solution, WORKER_STACK_BYTES};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
 pub struct Showing {
-    instance: Arc<steiner::Instance>,
+    pub instance: Arc<steiner::Instance>,
     /// The checker takes many seconds to read a country. If there is no thread for that, its first use reads it.
     reading: Option<JoinHandle<()>>,
     /// In each region, the areas that have shown the most. So the bound never waits for one that has begun again.
     best: Option<Arc<Partition>>,
     /// The bound of the areas that it last took from.
     kept: Cost,
-    made: FileHashes,
+    made: Made,
     /// The last that were taken up to be passed on, without the file's offset.
     cost: Option<Cost>,
     bound: Cost,
     offering: Background<Option<Solution>>,
     mixing: Chore,
-    checking: Background<(Result<Cost, Failure>, FileHashes)>,
+    checking: Background<Result<Cost, Failure>>,
 }
 
 impl Showing {
-    pub fn new(instance: Arc<steiner::Instance>) -> Self {
+    pub fn new(instance: Arc<steiner::Instance>, made: Made) -> Self {
         let (read, builder) = (instance.clone(), std::thread::Builder::new().stack_size(WORKER_STACK_BYTES));
         let reading = builder.spawn(move || drop(read.checkers_reading())).ok();
-        let (best, kept, made, cost, bound, mixing) = Default::default();
+        let (best, kept, cost, bound, mixing) = Default::default();
         let (offering, checking) = (Background::new(), Background::new());
         Self { instance, reading, best, kept, made, cost, bound, offering, mixing, checking }
     }
@@ -49,8 +48,7 @@ impl Showing {
     /// Passes on what is ready. If it `waits`, that is all that has been begun.
     pub fn pass_on(&mut self, waits: bool, context: &mut dyn Context) -> Result<(), Failure> {
         self.offering.take(waits)?.flatten().into_iter().for_each(|solution| context.offer(solution));
-        if let Some((checked, made)) = self.checking.take(waits)? {
-            self.made = made;
+        if let Some(checked) = self.checking.take(waits)? {
             context.raise_bound(checked?);
         }
         Ok(())
@@ -91,14 +89,13 @@ impl Showing {
         if bound <= self.bound || !(at_once || self.checking.is_due(is_urgent())) {
             return false;
         }
-        let (instance, best, mut made) =
-            (self.instance.clone(), best.clone(), std::mem::take(&mut self.made));
+        let (instance, best, made) = (self.instance.clone(), best.clone(), self.made.clone());
         self.bound = bound;
         self.checking.begin(pool, move || {
-            let checked = plan::checked_bound(&instance, &best.division, &best.receipts(), &mut made);
+            let checked = plan::checked_bound(&instance, &best.division, &best.receipts(), &made);
             let own = bound + instance.offset();
             debug_assert!(!matches!(checked, Ok(Some(checked)) if checked != own));
-            (checked.map(|checked| checked.unwrap_or(own)), made)
+            Ok(checked?.unwrap_or(own))
         });
         true
     }
