@@ -144,16 +144,16 @@ fn ranks(some: &[Arc], all: &[Arc]) -> impl Iterator<Item = usize> {
 }
 
 #[cfg(test)]
-impl super::Endgame {
+impl Whole {
     /// Merges the last two searches, if there are two, and unfolds every leaf that is so many after the last.
     pub fn merge_any(&mut self, period: usize) -> bool {
-        let Whole { relaxation, searches, lemmas, .. } = &mut self.whole;
+        let Self { relaxation, searches, lemmas, .. } = self;
         let [.., own, other] = &mut searches[..] else { return false };
         own.take_as_lemma(other, lemmas.len(), &relaxation.aim);
         own.starts.leaves_mut().into_iter().step_by(period).for_each(|start| start.is_blocked = true);
         lemmas.extend(searches.pop());
-        self.whole.unfold();
-        self.whole.pay_searches();
+        self.unfold();
+        self.pay_searches();
         true
     }
 }

@@ -189,6 +189,11 @@ impl Endgame {
     }
 
     #[cfg(test)]
+    pub fn merge_any(&mut self, period: usize) -> bool {
+        self.whole.merge_any(period)
+    }
+
+    #[cfg(test)]
     pub fn is_in_a_split(&self) -> bool {
         self.pass.iter().flat_map(|pass| &pass.visits).any(|visit| match visit {
             pass::Visit::Begun(.., pass::Tips::Own(tips)) => {
