@@ -1,11 +1,12 @@
-# A later quarter moves a built customer to another exchange, and says nothing
+# With no capacities, a later quarter moves a built customer to another exchange, and says nothing
 
-Class 5. Open.
+Class 5. Open. Found by the outside test of bids.
 
-**Seen.** By the outside test of bids. The plan keeps every capacity, pays for all new cable and shows the site's new `exchange`. But no note counts such sites, and `--equipment` gives them no fibre.
+**Seen.** The plan keeps every rule, pays for all new cable and shows the site's new `exchange`. But no note counts such sites, and `--equipment` gives them no fibre.
 
-**Cause.** A built customer must stay connected, but to no exchange in particular, and the drawing does not know its old one.
+**Cause.** A built customer must stay connected, but to no exchange in particular, and the drawing did not know its old one.
 
-**Not yet tried.** Where there are capacities the legend has that exchange, so the plan could count those that differ, and equip them as new.
+**Fix, in part.** Along roads with capacities the legend has that exchange. A note now names those that differ, and they get fibre.
+Elsewhere the import does not match the exchanges of earlier plans, and would have to keep one more id for each site.
 
-**Test.** `a_plan_says_so_if_it_moves_a_built_customer_to_another_exchange` in `maps`, which is expected to fail.
+**Test.** `a_plan_says_so_if_it_moves_a_built_customer_to_another_exchange` in `maps`. `so_it_does_with_no_capacities` is expected to fail.

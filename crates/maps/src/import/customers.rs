@@ -1,10 +1,12 @@
 //! The sites that earlier plans served, and that have so paid for their connections.
 
 use super::exchanges::{self, Fed, Found, Listed, Loads, Start, Told, WALL_METRES};
+use super::live;
 use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::hashing::{HashMap, HashSet};
 use crate::join::{Crowded, Index, NEAR_METRES, TOUCH_METRES};
+use crate::model::stated::Live;
 use crate::plan::twins::{self, Identity, SAME_METRES};
 use crate::read::gis::{Feature, Fields, Geometry, PREMISES_BEYOND, Shape, is_dropped, is_of_plan};
 use crate::read::kinds::Status;
@@ -81,14 +83,14 @@ impl Customer {
     }
 }
 
-/// `cables`, `statuses` and `earlier` are those of each file.
+/// `cables`, `statuses` and `earlier` are those of each file. Returns the cable of the customers that are no sites now.
 pub fn mark(
     sites: &mut [Site],
     cables: &[Vec<(Geometry, Feature)>],
     statuses: &[Vec<Status>],
     mut earlier: Vec<Earlier>,
     reach: Option<f64>,
-) -> Result<(), ImportError> {
+) -> Result<Vec<Live>, ImportError> {
     let (exchanges, found) = mark_opened(sites, cables, statuses, &mut earlier)?;
     let are_needed = exchanges.iter().any(|&own| sites[own].capacity.is_some());
     let mut loads = Loads { exchanges, found, are_needed, unlisted: Vec::new() };
@@ -162,10 +164,12 @@ pub fn mark(
         let (earlier, is_served): (Vec<_>, Vec<_>) = own
             .into_iter()
             .map(|Customer { identity, served_at, premises, exchange, was_served: is_older, .. }| {
-                let is_served = served_at.is_some_and(|end| !is_dark(&end, identity.at));
+                let is_served = served_at.as_ref().is_some_and(|end| !is_dark(end, identity.at));
                 if loads.are_needed {
                     let (exchange, premises) = (loads.found.called(exchange.as_ref(), file), premises as u32);
-                    let own = |exchange| Fed { identity: identity.clone(), premises, exchange, is_older };
+                    let end = (file, served_at.unwrap_or_default());
+                    let own =
+                        |exchange| Fed { identity: identity.clone(), premises, exchange, is_older, end };
                     fed.push(exchange.filter(|_| is_served).map(own));
                 }
                 (identity, is_served)
@@ -180,7 +184,17 @@ pub fn mark(
             loads.add(sites, fed, &pairs);
         }
     }
-    Ok(loads.finish(sites)?)
+    let (unlisted, mut all) = (loads.finish(sites)?, live::Cables::default());
+    for (file, own) in cables.into_iter().enumerate().filter(|_| !unlisted.is_empty()) {
+        for (geometry, fields) in own.iter().map(|own| (&own.0, own.1.attributes.fields())) {
+            if let (true, [Some(from), Some(to)]) =
+                (is_of_plan(&fields), ["from", "to"].map(|end| fields.text(&[end])))
+            {
+                all.add(file, [from, to], geometry.parts.concat());
+            }
+        }
+    }
+    Ok(all.of(&unlisted, loads.exchanges.iter().map(|&own| sites[own].at)))
 }
 
 /// Sets which exchanges are open. Returns their places among the sites, and what the plans call them.
@@ -235,7 +249,14 @@ fn load_by_ends(
             return Err(exchanges::in_doubt(exchange));
         } else if end.is_named {
             let (identity, premises) = (named[customers.len()].clone(), end.premises.max(0) as u32);
-            customers.push(exchange.map(|exchange| Fed { identity, premises, exchange, is_older: false }));
+            let end = (usize::MAX, id.clone());
+            customers.push(exchange.map(|exchange| Fed {
+                identity,
+                premises,
+                exchange,
+                is_older: false,
+                end,
+            }));
         }
     }
     loads.add(sites, customers, pairs);

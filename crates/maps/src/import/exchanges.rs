@@ -47,6 +47,8 @@ pub struct Fed {
     pub exchange: usize,
     /// Whether a plan before its own had served it.
     pub is_older: bool,
+    /// The number of its file, and the id of the end that it is served at.
+    pub end: (usize, String),
 }
 
 /// They are counted as in the list that they were looked for in.
@@ -194,16 +196,18 @@ impl Loads {
         self.unlisted.push(customers.into_iter().flatten().collect());
     }
 
-    pub fn finish(self, sites: &mut [Site]) -> Result<(), Crowded> {
-        let loads = loads(self.exchanges.len(), self.unlisted)?;
-        self.exchanges.into_iter().zip(loads).for_each(|(exchange, load)| sites[exchange].load = load);
-        Ok(())
+    /// Returns the unlisted customers.
+    pub fn finish(&mut self, sites: &mut [Site]) -> Result<Vec<Fed>, Crowded> {
+        let all = each_once(std::mem::take(&mut self.unlisted))?;
+        let loads = loads(self.exchanges.len(), &all);
+        self.exchanges.iter().zip(loads).for_each(|(&exchange, load)| sites[exchange].load = load);
+        Ok(all)
     }
 }
 
-/// For each of so many exchanges, the premises of these customers. One that is in several plans counts once, as the later has it.
-pub fn loads(count: usize, plans: Vec<Vec<Fed>>) -> Result<Vec<u32>, Crowded> {
-    let (mut all, mut loads) = (Vec::<Fed>::new(), vec![0u32; count]);
+/// A customer that is in several plans is as the later has it.
+pub fn each_once(plans: Vec<Vec<Fed>>) -> Result<Vec<Fed>, Crowded> {
+    let mut all = Vec::<Fed>::new();
     for plan in plans {
         let [new, old] = [&plan, &all].map(|own| Vec::from_iter(own.iter().map(|fed| fed.identity.clone())));
         let twins = HashMap::from_iter(twins::find(&new, &old)?.into_iter().map(|[own, twin]| (own, twin)));
@@ -215,8 +219,14 @@ pub fn loads(count: usize, plans: Vec<Vec<Fed>>) -> Result<Vec<u32>, Crowded> {
             }
         }
     }
+    Ok(all)
+}
+
+/// For each of so many exchanges, the premises of these customers.
+pub fn loads(count: usize, all: &[Fed]) -> Vec<u32> {
+    let mut loads = vec![0u32; count];
     all.iter().for_each(|fed| loads[fed.exchange] = loads[fed.exchange].saturating_add(fed.premises));
-    Ok(loads)
+    loads
 }
 
 pub fn in_doubt(exchange: &Site) -> ImportError {

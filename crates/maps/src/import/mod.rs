@@ -7,6 +7,7 @@ mod gathered;
 mod inherited;
 mod joints;
 mod kept;
+mod live;
 mod request;
 mod roads;
 mod sites;

@@ -66,7 +66,7 @@ impl Import<'_> {
             budget.for_now(|| existing::statuses(file, cables, &ways, &self.hints, &tariffs, reader))
         });
         let mut statuses = statuses.collect::<Result<Vec<_>, _>>()?;
-        customers::mark(&mut sites, &cables, &statuses, earlier, self.rules.reach)?;
+        let live = customers::mark(&mut sites, &cables, &statuses, earlier, self.rules.reach)?;
         existing::require_owners(&self.existing, &cables, &statuses, &tariffs)?;
         let assumed = existing::prefer_layers(&mut cables, &mut statuses)?;
         for ((existing, cables), statuses) in self.existing.iter().zip(cables).zip(statuses) {
@@ -115,7 +115,7 @@ impl Import<'_> {
         };
         let Drafted { mut draft, mut remarks, warnings } = survey.draft(budget)?;
         budget.tell(Stage::Rules, 0, 1);
-        let stated = Stated { protects_all: self.protects_all, ..Stated::default() };
+        let stated = Stated { protects_all: self.protects_all, live, ..Stated::default() };
         remarks.extend(limits::impose(&mut draft, self.limit()?, stated)?);
 
         let warnings = [doubts, warnings].concat();

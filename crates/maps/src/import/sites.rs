@@ -7,6 +7,7 @@ use crate::error::quote;
 use crate::hashing::HashSet;
 use crate::parallel::drop_all;
 use crate::read::gis::{Dataset, Reader, Tiles};
+use crate::read::marks::Marks;
 use crate::read::report::{Kind, Report};
 use crate::read::sheet::columns::Form;
 use crate::read::site::Site;
@@ -26,11 +27,15 @@ impl Import<'_> {
         report: &mut Report,
     ) -> Result<(Vec<Site>, bool), ImportError> {
         let (mut gathered, mut has_commas) = (Gathered::default(), false);
+        let is_whole =
+            |own: &Dataset, other: &Dataset| own.layer.is_none() && own.file.bytes == other.file.bytes;
+        // The files that are given for both, each with the places of its customers.
+        let (mut twice, place) = (Vec::new(), |site: &Site| site.at.map(earth::key));
         let mut unfound = BTreeSet::from_iter(self.hints.columns.of_sites());
         for (files, form) in [(&self.sites, Form::SITES), (&self.exchanges, Form::EXCHANGES)] {
             let (tiles, mut named) = (Tiles::of(files, reader.budget)?, Vec::new());
             let has_fellows = tiles.iter().count() > 1 || !self.exchanges.is_empty();
-            let reader = Reader { has_fellows, ..reader };
+            let (reader, mut marks) = (Reader { has_fellows, ..reader }, Marks::default());
             for file in tiles.iter() {
                 let mut sites = Sites::read(&file, form, &self.hints, reader)?;
                 let account = sites.table.account;
@@ -39,11 +44,16 @@ impl Import<'_> {
                     continue;
                 }
                 named.push((account, BTreeSet::from_iter(sites.table.renames.of_sites().map(|own| own.0))));
+                marks = marks.and(Marks::of(&sites.table, &sites.all));
                 kept.of_sites(&mut sites);
                 has_commas |= sites.table.places_have(DecimalMark::Comma);
                 let stated = sites.stated();
                 drop_all(sites.table.rows);
                 sites.all.par_iter_mut().for_each(|site| site.at = site.at.map(earth::to_centimetres));
+                if form.name == Form::SITES.name && self.exchanges.iter().any(|own| is_whole(own, &file)) {
+                    let customers = sites.all.iter().filter(|own| !own.is_source);
+                    twice.push((account.file.to_owned(), HashSet::from_iter(customers.map(place))));
+                }
                 let stem = Path::new(file.layer.unwrap_or(account.file)).file_stem().unwrap_or_default();
                 let Repeats { merged, doubtful } =
                     gathered
@@ -58,6 +68,7 @@ impl Import<'_> {
                     ));
                 }
             }
+            marks.check()?;
             if let Some(first) = files.first().filter(|_| named.is_empty()) {
                 return Err(ImportError::in_file(first.file.name, "there are no sites in it"));
             }
@@ -75,14 +86,13 @@ impl Import<'_> {
             let fault = format!("it has no {} to take for `{name}`", quote(heading));
             return Err(ImportError::in_file(self.sites[0].file.name, fault));
         }
-        let is_of_sites = |own: &&Dataset| {
-            own.layer.is_none() && self.sites.iter().any(|sites| sites.file.bytes == own.file.bytes)
+        let has_none_left = |places: &HashSet<_>| {
+            !places.is_empty()
+                && gathered.all.iter().all(|own| own.is_source || !places.contains(&place(own)))
         };
-        if let Some(own) =
-            self.exchanges.iter().find(is_of_sites).filter(|_| gathered.all.iter().all(|own| own.is_source))
-        {
+        if let Some((file, _)) = twice.iter().find(|own| has_none_left(&own.1)) {
             let fault = "it is given for the sites too, so each would be an exchange; give those a layer of their own, or `source` 1";
-            return Err(ImportError::in_file(own.file.name, fault));
+            return Err(ImportError::in_file(file, fault));
         }
         rename_twins(&mut gathered.all, report);
         Ok((gathered.all, has_commas))

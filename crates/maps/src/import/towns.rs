@@ -172,11 +172,11 @@ impl Import<'_> {
     ) -> Result<(), ImportError> {
         let (budget, mut drawn) = (reader.budget, Vec::new());
         if let Some(given) = &self.routes {
-            let table = Table::read(given, Form::ROUTES, Purpose::Roads, &self.hints, reader)?
+            let mut table = Table::read(given, Form::ROUTES, Purpose::Roads, &self.hints, reader)?
                 .beside_places(signs.has_commas);
-
+            let read = routes::leave_out_unwanted(&mut table, &self.hints, &mut words.notes, budget)?;
             check_place(&table, network, signs)?;
-            drawn.extend(routes::read(&table, network, &mut words.notes)?);
+            drawn.extend(routes::read((&table, &read), network, &mut words.notes)?);
         } else {
             let price = self.price_per_km.unwrap_or(1.0);
             if !PRICES_PER_KM.contains(&price) {
@@ -239,6 +239,7 @@ impl Words {
                 *self.stated.load.get_or_insert(0) += u64::from(load);
             }
         }
+        self.stated.live = if self.terms.capacities.is_empty() { Vec::new() } else { built.live };
         for town in built.earlier.served(network) {
             let (demand, number) = (&mut network.towns[town].demand, town as u32 + 1);
             self.legend.push(Entry::WasServed(number));

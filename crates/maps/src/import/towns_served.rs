@@ -3,9 +3,11 @@
 use super::customers::dark_ends;
 use super::exchanges::{self, Fed, Found, Listed, Start, Told};
 use super::existing::sites_of_plan;
+use super::live;
 use crate::earth::{self, Position};
 use crate::hashing::HashMap;
 use crate::join::{Crowded, Index};
+use crate::model::stated::Live;
 use crate::plan::twins::{self, Identity, SAME_METRES};
 use crate::read::gis::{Dataset, Fields, PREMISES_BEYOND, Reader, Shape, is_dropped, is_of_plan};
 use crate::read::kinds::Status;
@@ -38,6 +40,7 @@ pub struct Plans {
     /// These two go file by file. The ends are those of the customers that are no towns to serve now.
     told: Vec<Told>,
     unlisted: Vec<IndexMap<String, End>>,
+    cables: live::Cables,
 }
 
 pub struct Built {
@@ -46,6 +49,7 @@ pub struct Built {
     pub open: BTreeSet<usize>,
     /// For each exchange, the premises of its customers that are no towns to serve now.
     pub loads: Vec<u32>,
+    pub live: Vec<Live>,
 }
 
 /// Finds a plan's towns among today's.
@@ -102,6 +106,7 @@ impl Plans {
             let beyond = cable.text(PREMISES_BEYOND).and_then(|own| own.parse::<f64>().ok());
             let Some(beyond) = beyond.filter(|_| !is_dropped(&cable)) else { continue };
             let places = [line.and_then(|own| own.first()), line.and_then(|own| own.last())];
+            let mut course = line.cloned().unwrap_or_default();
             for (side, column) in [FROM, TO].into_iter().enumerate() {
                 let id = table.cell(row, column).text;
                 let (town, at) = finder.place(id, places[side].copied())?;
@@ -109,7 +114,10 @@ impl Plans {
                 (end.town, end.at, end.exchange) = (town, at, cable.text(&["exchange"]));
                 *end.beyond[side].get_or_insert(0.0) += beyond;
                 told.starts.extend(Start::of(&cable, status, at.filter(|_| side == 0)));
+                at.into_iter().for_each(|at| course.insert(side * course.len(), at));
             }
+            course.dedup();
+            self.cables.add(self.told.len(), [FROM, TO].map(|own| table.cell(row, own).text.into()), course);
         }
         // A trunk also counts the premises of phases that were left out, and not a mast's. So a plan's towns know better.
         let (mut listed, mut known) = (sites_of_plan(file, reader), BTreeSet::new());
@@ -151,9 +159,9 @@ impl Plans {
         let open = exchanges.iter().zip(&found.is_open).filter(|own| *own.1).map(|own| own.0.0).collect();
         let customers = |(file, ends): (usize, IndexMap<String, End>)| {
             let fed = |(id, End { at, premises, exchange, was_served: is_older, .. })| {
-                let identity = Identity { id: Some(id), name: None, at: at? };
                 Some(Fed {
-                    identity,
+                    identity: Identity { id: Some(String::clone(&id)), name: None, at: at? },
+                    end: (file, id),
                     premises: premises as u32,
                     exchange: found.called(exchange.as_ref(), file)?,
                     is_older,
@@ -161,10 +169,8 @@ impl Plans {
             };
             ends.into_iter().filter_map(fed).collect()
         };
-        let loads = exchanges::loads(
-            exchanges.len(),
-            self.unlisted.into_iter().enumerate().map(customers).collect(),
-        )?;
-        Ok(Built { earlier: self.earlier, open, loads })
+        let all = exchanges::each_once(self.unlisted.into_iter().enumerate().map(customers).collect())?;
+        let live = self.cables.of(&all, exchanges.iter().map(|own| own.1.at));
+        Ok(Built { earlier: self.earlier, open, loads: exchanges::loads(exchanges.len(), &all), live })
     }
 }

@@ -10,7 +10,7 @@ use crate::price::role::Role;
 use crate::read::site::Demand;
 
 pub fn part(draft: &mut Draft) {
-    let is_built_drop = marks(draft, |stretch| stretch.1 == Role::ExistingDrop);
+    let mut is_built_drop = marks(draft, |stretch| stretch.1 == Role::ExistingDrop);
     let is_line = marks(draft, |stretch| stretch.1 != Role::Drop);
     let mut lines = HashMap::<_, Vec<usize>>::default();
     for edge in (0..draft.edges.len()).filter(|&edge| is_built_drop[edge]) {
@@ -29,8 +29,24 @@ pub fn part(draft: &mut Draft) {
         }
     }
     let mut starts = Vec::from_iter(sites.keys().copied());
-    starts.retain(|start| sites[start].iter().all(|site| draft.demands.get(site) != Some(&Demand::Root)));
     starts.sort_unstable();
+    let is_root = |site: &usize| draft.demands.get(site) == Some(&Demand::Root);
+    // An exchange's own drop is a street to any other that touches it.
+    for start in Vec::from_iter(starts.extract_if(.., |start| sites[start].iter().any(is_root))) {
+        for &first in &lines[&start] {
+            let (mut edge, mut vertex) = (first, start);
+            while std::mem::take(&mut is_built_drop[edge]) {
+                vertex ^= draft.edges[edge].ends[0] ^ draft.edges[edge].ends[1];
+                let all = &lines[&vertex];
+                let is_foot = all.iter().any(|&own| own != edge && !is_built_drop[own]);
+                edge = all
+                    .iter()
+                    .copied()
+                    .find(|&next| !is_foot && passes(draft, vertex, [edge, next]))
+                    .unwrap_or(edge);
+            }
+        }
+    }
     let is_street = |vertex: usize| lines[&vertex].iter().any(|&edge| !is_built_drop[edge]);
     // Each is a vertex, and the edges that leave it for a stand-in.
     let (mut moves, mut pairs) = (Vec::new(), Vec::new());

@@ -2,6 +2,7 @@
 
 use crate::earth::Position;
 use crate::hashing::HashMap;
+use crate::model::buildings::Buildings;
 use crate::model::draft::Draft;
 use crate::model::legend::{Entry, Stretch};
 use rayon::prelude::*;
@@ -28,6 +29,18 @@ pub fn marks(draft: &Draft, is_wanted: impl Fn(&Stretch) -> bool) -> Vec<bool> {
 pub fn remove_notes(draft: &mut Draft, beginnings: &[&str]) {
     let is_own = |note: &str| beginnings.iter().any(|own| note.starts_with(own));
     draft.legend.retain(|entry| !matches!(entry, Entry::Note(note) if is_own(note)));
+}
+
+/// Those that are exchanges. Their drops begin at their walls.
+pub fn exchange_buildings(draft: &Draft) -> Buildings {
+    let mut buildings = Buildings::default();
+    draft
+        .legend
+        .iter()
+        .filter_map(Entry::site)
+        .filter(|site| site.is_source)
+        .for_each(|site| buildings.add(site));
+    buildings
 }
 
 /// By their edges, counted from 0.

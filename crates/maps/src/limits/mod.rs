@@ -6,6 +6,7 @@
 mod built_drops;
 mod edits;
 mod exchanges;
+mod live;
 mod lookup;
 mod protection;
 mod routes;
@@ -31,6 +32,7 @@ pub fn impose(
 ) -> Result<Vec<String>, ImportError> {
     protection::set_aside(draft, &mut stated);
     let mut of_capacities = exchanges::impose(draft, &mut stated)?;
+    of_capacities.extend(live::impose(draft, &mut stated.live)?);
     let (has_capacities, has_rings) = (!draft.terms.capacities.is_empty(), !draft.protected.is_empty());
     let mut notes = match limit {
         _ if has_capacities && (limit.is_some() || has_rings) => {
@@ -65,6 +67,7 @@ pub fn lift(draft: &mut Draft) -> Stated {
         _ => unrecorded(draft),
     };
     protection::lift(draft, &mut stated);
+    live::lift(draft);
     exchanges::lift(draft, &mut stated);
     stated
 }

@@ -1,8 +1,8 @@
 //! Protected sites. In a file each edge is a trench of its own, and a bridge of the map is exempt. This makes that true
 //! of the ground, and finds the sites that lie behind such a bridge.
 
-use super::lookup::{count_sites, marks, remove_notes};
-use super::trenches::part;
+use super::lookup::{count_sites, exchange_buildings, marks, remove_notes};
+use super::trenches::{keep_bridges, part};
 use super::{built_drops, edits};
 use crate::join::TOUCH_METRES;
 use crate::model::draft::Draft;
@@ -67,7 +67,11 @@ fn one_edge_for_each_trench(draft: &mut Draft) -> Result<f64, ImportError> {
         built_drops::part(draft);
         edits::add(draft, seats(draft));
     }
-    part(draft, &trenches(draft)?)
+    let (metres, doubtful) = part(draft, &trenches(draft)?)?;
+    if !doubtful.is_empty() {
+        keep_bridges(draft, &trenches(draft)?, doubtful);
+    }
+    Ok(metres)
 }
 
 fn unsupported(draft: &Draft) -> Option<&'static str> {
@@ -78,12 +82,14 @@ fn unsupported(draft: &Draft) -> Option<&'static str> {
     }
 }
 
-/// The edges that only say that an exchange stands on a road. No cut can part those, so each is to have a free twin.
+/// The edges that only say that an exchange stands on a line. No cut can part those, so each is to have a free twin.
 fn seats(draft: &Draft) -> Vec<[usize; 2]> {
+    let buildings = exchange_buildings(draft);
     let is_seat = |&[site, foot]: &[usize; 2]| {
         let places = draft.positions[site].zip(draft.positions[foot]);
+        let wall = |own, its| buildings.start(site as u32 + 1, [own, its], &[]);
         draft.demands.get(&site) == Some(&Demand::Root)
-            && places.is_some_and(|(own, its)| earth::is_within(own, its, TOUCH_METRES))
+            && places.is_some_and(|(own, its)| earth::is_within(wall(own, its), its, TOUCH_METRES))
     };
     let mut all = Vec::from_iter(draft.edges.iter().map(|edge| edge.ends).filter(is_seat));
     all.sort_unstable();
@@ -111,7 +117,15 @@ fn bridges(draft: &Draft) -> Result<(Vec<usize>, BTreeSet<usize>), ImportError> 
     let map = trenches(draft)?;
     let (walk, tips) = (map.walk([map.root()], |edge| !map.is_drop(edge)), tips::all(draft));
     // For each vertex, whether only built drops lead to it and on from it. An exchange's lead on to the roads.
-    let is_built_drop = marks(draft, |stretch| stretch.1 == Role::ExistingDrop);
+    let mut is_built_drop = marks(draft, |stretch| stretch.1 == Role::ExistingDrop);
+    // Two that lie on one another have a neck.
+    for entry in &draft.legend {
+        let Entry::Added(edges) = entry else { continue };
+        for edge in edges.iter().map(|own| own - 1).filter(|&own| !map.is_drop(own)) {
+            let mut others = map.arcs_from(map.edges()[edge].0[1]).iter().map(|&arc| arc as usize / 2);
+            is_built_drop[edge] = others.len() > 1 && others.all(|own| own == edge || is_built_drop[own]);
+        }
+    }
     let mut is_on_a_drop = vec![true; draft.positions.len()];
     for (vertex, arc) in walk.order.iter().rev().filter_map(|&own| Some((own, walk.by[own as usize]?))) {
         is_on_a_drop[vertex as usize] &= is_built_drop[arc as usize / 2];

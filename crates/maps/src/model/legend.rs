@@ -63,6 +63,8 @@ pub enum Entry {
     Tied(usize, [u32; 2]),
     /// A vertex that is a terminal only for that, and the revenue that it had.
     Held(u32, Option<Decimal>),
+    /// The edges that [stay with their exchange](super::stated::Live), and the vertices that are terminals only for that.
+    Live(Vec<usize>, Vec<u32>),
     /// The prizes are so much for each premise, and are no revenues. See [`crate::variant::pricing`].
     Priced(String),
     /// The polyline of an edge that was taken out.

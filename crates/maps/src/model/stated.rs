@@ -1,5 +1,6 @@
 //! What the user stated of the rules, and a file's sections cannot say. A variant derives its rules from both.
 
+use crate::earth::Position;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Not;
@@ -26,9 +27,21 @@ pub struct Stated {
     /// The premises that earlier plans connected, and that are no towns to serve now. The capacities are what they leave.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub load: Option<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub live: Vec<Live>,
     /// 0.6 kept no such record, so what comes from one of its files may have lost some of these terms.
     #[serde(skip_serializing_if = "Not::not")]
     pub may_lack_protection: bool,
     #[serde(skip_serializing_if = "Not::not")]
     pub may_lack_capacities: bool,
+}
+
+/// The cables by which an exchange feeds those of its earlier customers that are no sites now.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Live {
+    pub exchange: Position,
+    pub cables: Vec<Vec<Position>>,
+    /// Where those customers are served.
+    pub ends: Vec<Position>,
+    pub is_imposed: bool,
 }

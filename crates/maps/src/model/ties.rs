@@ -1,5 +1,6 @@
 //! With capacities no two exchanges share cable, so a plan could feed the ends of a forced route from two, and leave the route
 //! out. So the route is contracted: the other edges at its ends all lead to one of them. The legend keeps their true ends.
+//! So is the cable that stays with an exchange for its earlier customers.
 
 use super::draft::Draft;
 use super::form::Form;
@@ -21,6 +22,8 @@ impl Draft {
             {
                 routes.extend(ends(edge));
                 stubs.insert(stub);
+            } else if let Entry::Live(edges, _) = entry {
+                routes.extend(edges.iter().filter_map(|&edge| ends(edge)));
             }
         }
         if routes.is_empty() {
@@ -80,7 +83,9 @@ impl Forced {
             legend::read_those(file, "#map {\"forced\"").filter_map(route).filter(|own| own[0] != own[1]);
         let all = Vec::from_iter(all);
         let has_terms = !all.is_empty() && memchr::memmem::find(file, b"\nSECTION Exchanges").is_some();
-        Self(if has_terms { all } else { Vec::new() })
+        // Live cable is tied with the routes, and enters them too.
+        let is_tied = || legend::read_those(file, "#map {\"live\"").next().is_some();
+        Self(if has_terms && !is_tied() { all } else { Vec::new() })
     }
 
     pub fn is_empty(&self) -> bool {

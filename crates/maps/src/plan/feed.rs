@@ -21,6 +21,8 @@ pub struct Stop<'a> {
     pub is_source: bool,
     /// By an earlier plan.
     pub was_served: bool,
+    /// The id of the exchange that fed it then, where there are capacities.
+    pub fed_by: Option<&'a str>,
     /// The fixed cost of its connection, or of opening it.
     pub fee: Option<&'a Amount>,
 }

@@ -126,7 +126,8 @@ impl Atlas {
             let moved = instance.graph().edges().get(edge - 1);
             moved.map(|own| own.ends.map(|end| instance.number_of(end))) != Some(ends)
         };
-        let moved = self.edges().take_while(|_| !self.forced.is_empty()).filter(is_moved);
+        let moved =
+            self.edges().take_while(|_| !self.forced.is_empty() || !self.ties.is_empty()).filter(is_moved);
         let ties = Vec::from_iter(moved.map(|(edge, ends)| (edge as u32 - 1, ends)));
         let (instance, solved) = (untied(&instance, &ties), instance);
         (lineage.variant_of.first() == self.lineage.instance.as_ref()).then(|| {
@@ -254,6 +255,7 @@ impl Atlas {
             }
             Entry::Forced(edge, stub) => drop(self.forced.insert(stub, edge)),
             Entry::Held(vertex, revenue) => drop(terms.held.insert(vertex, revenue)),
+            Entry::Live(_, held) => terms.held.extend(held.into_iter().map(|vertex| (vertex, None))),
             Entry::Revenue(vertex, revenue) => drop(terms.revenues.insert(vertex, revenue)),
             Entry::Banned(polyline) => self.banned.push(polyline),
             Entry::Premises(vertex, premises) => drop(terms.premises.insert(vertex, premises)),

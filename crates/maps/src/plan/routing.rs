@@ -131,9 +131,10 @@ impl<'a> Network<'a> {
                 && !atlas.forced.contains_key(&edge)
                 && instance.stated_cost(edge as u32 - 1) == *fee.unwrap_or(&nothing)
         };
+        let is_held = !forced.is_empty() || !atlas.ties.is_empty();
         let usable = (1..=graph.edges().len()).into_par_iter().filter(|&edge| is_free(edge) || is_paid(edge));
         let usable = Some(atlas.within_terms(Vec::from_par_iter(usable), laid, &is_group))
-            .filter(|usable| usable.len() > laid.len() || atlas.has_rings() || !forced.is_empty())?;
+            .filter(|usable| usable.len() > laid.len() || atlas.has_rings() || is_held)?;
         let length = |edge: usize| {
             atlas.is_cable(edge).then_some(())?;
             let role = atlas.stretch(edge).map(|own| own.1);

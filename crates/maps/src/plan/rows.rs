@@ -13,6 +13,7 @@ use super::runs::{self, Lines, Run};
 use super::{bill, phases, shares};
 use crate::amounts::decimal;
 use crate::earth;
+use crate::error::{first_few, quote};
 use crate::hashing::HashSet;
 use crate::parallel::in_order;
 use crate::read::gis::Fields;
@@ -55,6 +56,7 @@ impl Atlas {
             premises: site.premises().into(),
             is_source: site.is_source,
             was_served: site.is_connected,
+            fed_by: site.fed_by.as_deref(),
             fee: site.fee.as_ref().or(site.gate.and(site.opening())),
         });
         let towns = self.towns.iter().enumerate().map(|(row, (&vertex, town))| Stop {
@@ -64,6 +66,7 @@ impl Atlas {
             premises: town.premises().into(),
             is_source: town.is_source,
             was_served: town.was_served,
+            fed_by: None,
             fee: town.opening.as_ref(),
         });
         if self.is_of_roads() { sites.collect() } else { towns.collect() }
@@ -78,6 +81,17 @@ impl Atlas {
         let stops = self.stops(status);
         let ((mut firsts, cables), mut of_tree, mut extras) = self.in_parts(&laid, &stops);
         extras.tapped = self.keep_tapped(&laid, &stops, &mut of_tree);
+        let is_moved = |(stop, now): &(&Stop, &Fields)| {
+            stop.fed_by.is_some_and(|old| now.cell("exchange").is_some_and(|new| new != old))
+        };
+        let moved = Vec::from_iter(stops.iter().zip(&of_tree).filter(is_moved).map(|own| quote(own.0.id)));
+        extras.notes.extend((!moved.is_empty()).then(|| {
+            let names = first_few(moved.iter().cloned());
+            format!(
+                "Built customers that move to another exchange, and need new fibre: {} ({names}).",
+                moved.len()
+            )
+        }));
         drop(stops);
         firsts.iter_mut().for_each(|first| *first = laid[*first as usize].edge as u32);
         let connected: HashSet<u32> =

@@ -1,6 +1,7 @@
 //! One account of all that goes into an import (rule 12). Readers write here what they took each file to mean and what they
 //! passed over, so no caller can lose it. What only all files together can show is checked once, at the end.
 
+use super::gis::Purpose;
 use crate::ImportError;
 use crate::error::{all_or_faults, first_few, quote, quote_all};
 use api::Question;
@@ -37,7 +38,16 @@ struct Entries {
     /// Each flag of an answer, with a value that is for a column of some layer.
     heeded: IndexMap<(&'static str, String), Heed>,
     questions: Vec<Question>,
+    /// The headings that each layer declares. A feature has only those of its filled cells.
+    columns: IndexMap<Layer, Vec<String>>,
+    /// The headings under which some layer tells its features apart by their blanks.
+    telling: IndexSet<(Purpose, String)>,
+    /// Each is about a column that is blank throughout, and is asked if its heading is among those.
+    in_case: Vec<((Purpose, String), Question)>,
 }
+
+/// A file's name and size, what it is read for, and the layer that the user picked.
+type Layer = (String, usize, Purpose, Option<String>);
 
 /// What became of an answer whose column some layer has. Of all layers, the last of these holds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -138,6 +148,35 @@ impl Account<'_> {
         self.enter(|all| all.questions.push(question));
     }
 
+    /// The same, if some other layer's blanks under that heading [tell](Self::blanks_tell).
+    pub fn ask_in_case(self, purpose: Purpose, heading: &str, question: Question) {
+        self.enter(|all| all.in_case.push(((purpose, heading.into()), question)));
+    }
+
+    pub fn blanks_tell(self, purpose: Purpose, heading: &str) {
+        self.enter(|all| all.telling.insert((purpose, heading.into())));
+    }
+
+    fn layer(self, purpose: Purpose, layer: Option<&str>) -> Layer {
+        (self.file.into(), self.size, purpose, layer.map(str::to_owned))
+    }
+
+    pub fn declare<'h>(
+        self,
+        purpose: Purpose,
+        layer: Option<&str>,
+        headings: impl Iterator<Item = &'h String>,
+    ) {
+        let headings = headings.map(|own| own.trim().to_lowercase());
+        self.enter(|all| all.columns.entry(self.layer(purpose, layer)).or_default().extend(headings));
+    }
+
+    /// In lower case.
+    pub fn declared(self, purpose: Purpose, layer: Option<&str>) -> IndexSet<String> {
+        let own = |ledger: &Ledger| ledger.entries().columns.get(&self.layer(purpose, layer)).cloned();
+        self.ledger.and_then(own).into_iter().flatten().collect()
+    }
+
     pub fn computed(self, column: &str) {
         self.enter(|all| all.computed.insert((self.file.into(), column.into())));
     }
@@ -186,12 +225,14 @@ impl Ledger {
     }
 
     pub fn questions(&self) -> Vec<Question> {
-        self.entries().questions.clone()
+        let all = self.entries();
+        let due = all.in_case.iter().filter(|own| all.telling.contains(&own.0)).map(|own| &own.1);
+        all.questions.iter().chain(due).cloned().collect()
     }
 
     /// For when all the files have been read, and before the long work. The questions are all that there is to say.
     pub fn require_answers(&self) -> Result<(), ImportError> {
-        if self.entries().questions.is_empty() { Ok(()) } else { Err(ImportError(String::new())) }
+        if self.questions().is_empty() { Ok(()) } else { Err(ImportError(String::new())) }
     }
 
     pub fn has_heading(&self, heading: &str) -> bool {

@@ -9,6 +9,7 @@ pub mod gis;
 pub mod given;
 pub mod kinds;
 pub mod ledger;
+pub mod marks;
 pub mod place;
 mod records;
 pub mod report;

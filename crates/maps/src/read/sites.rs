@@ -1,6 +1,7 @@
 //! The towns or sites that a plan is for: rows of a sheet, points, or buildings. Each of them is in the plan, served or not.
 
 use super::gis::{self, Crs, Dataset, Format, Geometry, Purpose, Reader, Shape, strip_plan};
+use super::marks::Marks;
 use super::place::Outline;
 use super::sheet::columns::{
     CAPACITY, Form, ID, LATITUDE, LONGITUDE, NAME, OPENING_COST, PREMISES, PROTECT, REQUIRED, REVENUE, SERVE,
@@ -108,7 +109,7 @@ impl<'a> Sites<'a> {
                 "with `x` to the east, its first row lies at lat {latitude:.4}, lon {longitude:.4}"
             ));
         }
-        require_serve(&table, &all)?;
+        Marks::of(&table, &all).check()?;
         let Standing { left, unwanted, headings } =
             Standing::of(&table, is_osm, are_exchanges, hints, budget)?;
         addresses::leave_out_non_premises(&table, left, &unwanted, &mut all)?;
@@ -335,17 +336,6 @@ fn system(table: &Table, hints: &Hints) -> Result<Option<Crs>, ImportError> {
     let places = table.rows.iter().filter(|_| table.has(X)).map(place);
     let given = hints.crs.as_ref().filter(|_| !table.is_layer);
     stated.resolve(given, places, table.account).map_err(|fault| ImportError::in_file(table.file, fault))
-}
-
-/// A blank is a yes. But a column with a yes and no no can only be there to tell the blanks apart.
-fn require_serve(table: &Table, sites: &[Site]) -> Result<(), ImportError> {
-    let cells = || table.rows.iter().map(|row| table.cell(row, SERVE));
-    let has = |flag| cells().any(|cell| yes_or_no(cell.text) == Some(flag));
-    let is_open = |(cell, site): &(Cell, &Site)| cell.text.is_empty() && !site.is_source && !site.is_required;
-    match (table.has(SERVE) && has(true) && !has(false)).then(|| cells().zip(sites).find(is_open)).flatten() {
-        Some((blank, _)) => Err(blank.expected("1 or 0, since other rows have a 1 and none has a 0")),
-        None => Ok(()),
-    }
 }
 
 fn outline(Geometry { shape, parts }: &Geometry) -> Outline {

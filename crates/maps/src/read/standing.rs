@@ -66,7 +66,7 @@ impl Standing {
             own if is_of_plan(&own) => has_left_out.then(|| of_plan(own)),
             own => Some(own),
         };
-        let sieve = Sieve::new(&table.rows, fields, |_| None, setting, budget)?;
+        let sieve = Sieve::new(&table.rows, fields, |row| table.fields(row), |_| None, setting, budget)?;
         if table.is_sheet() && sieve.schema.is_none() && sieve.is_idle() {
             say_row_for_row(table);
         }

@@ -303,7 +303,8 @@ fn sift<'a>(
             .filter(|fields| own.shape() == Some(Shape::Line) && !is_of_plan(fields))?;
         Some(if has_folders { with_folders(fields, own.folders(), asked) } else { fields })
     };
-    Sieve::new(features, fields, |own| Some(own.geometry.as_ref().ok()?.as_ref()?.metres()), setting, budget)
+    let metres = |own: &Feature| Some(own.geometry.as_ref().ok()?.as_ref()?.metres());
+    Sieve::new(features, fields, |own| own.attributes.fields(), metres, setting, budget)
 }
 
 fn line(polyline: Vec<Position>, level: Level, is_junction: impl Fn(&Position) -> bool) -> Line {

@@ -21,6 +21,8 @@ pub struct Drawn {
     pub polyline: Vec<Position>,
     pub cost: u64,
     pub is_existing: bool,
+    /// Where it is a bridge or a tunnel, it meets no line that it only passes.
+    pub level: i8,
     /// Of a plan's cable: the towns that its plan lists, which it meets only at its ends.
     pub passes: Option<Arc<BTreeSet<usize>>>,
 }
@@ -31,6 +33,7 @@ pub fn add(network: &mut Network, mut drawn: Vec<Drawn>, most_places: u32) -> Re
         positions: std::mem::take(&mut drawn.polyline),
         may_snap: drawn.towns.map(|town| town.is_none()),
         is_built: drawn.is_existing,
+        level: drawn.level,
         passes: drawn.passes.take(),
         ..Line::default()
     };

@@ -3,18 +3,21 @@
 use super::examples;
 use super::lines::{Drawn, REACH_METRES};
 use super::network::{Network, Route};
-use crate::ImportError;
 use crate::earth::{self, Position};
 use crate::error::quote;
 use crate::join::Index;
 use crate::read::gis::write::defuse_formula;
-use crate::read::gis::{Shape, is_dropped, is_of_plan};
-use crate::read::kinds::Status;
+use crate::read::gis::{Attributes, Fields, Purpose, Shape, is_dropped, is_of_plan, is_same_word};
+use crate::read::kinds::{Setting, Sieve, Status, is_about};
+use crate::read::schema::{OURS, has_heading};
 use crate::read::sheet::columns::{
     COST, Column, FROM, FROM_NAME, KILOMETRES, REVERSE_COST, SOURCE, TARGET, TO,
 };
+use crate::read::sheet::renames::STATUS;
 use crate::read::sheet::without_zero;
-use crate::read::table::{Row, Table};
+use crate::read::table::{Hints, Row, Table};
+use crate::read::tags::level::{BRIDGE, Level, TUNNEL};
+use crate::{Budget, ImportError};
 use std::collections::HashMap;
 use steiner::format::Scale;
 
@@ -34,14 +37,49 @@ pub fn ends(table: &Table) -> [Column; 2] {
     if are_named { [SOURCE, TARGET] } else { [FROM, TO] }
 }
 
-/// Returns those that are drawn, and have yet to be joined.
+/// Routes are the planner's own list, but for their status and what the user says of them. One that is only planned counts.
+/// Returns the headings that were read.
+pub fn leave_out_unwanted(
+    table: &mut Table,
+    hints: &Hints,
+    notes: &mut Vec<String>,
+    budget: &Budget,
+) -> Result<Vec<String>, ImportError> {
+    let is_read = |heading: &str| {
+        let is_named = hints.dig.iter().any(|own| is_about(&own.replacen("!=", "=", 1), heading));
+        is_named
+            || hints.columns.all(STATUS).any(|own| is_same_word(own, heading))
+            || has_heading(&OURS.headings.status, &heading.to_lowercase())
+    };
+    let fields = |row: &Row| {
+        let mut fields = Some(table.fields(row)).filter(|own| !is_of_plan(own))?;
+        fields.retain(is_read);
+        Some(fields)
+    };
+    let setting = Setting {
+        layer: table.layer,
+        is_own_list: true,
+        ..Setting::new(Purpose::Roads, hints, table.account, &|_, _| false)
+    };
+    let metres = |row: &Row| Some(row.geometry.as_ref()?.metres());
+    let sieve = Sieve::new(&table.rows, fields, |row| table.fields(row), metres, setting, budget)?;
+    let is_absent = |own: Fields| matches!(sieve.status(|heading| own.text(&[heading])), Status::Absent(_));
+    let absent = Vec::from_iter(table.rows.iter().map(|row| fields(row).is_some_and(is_absent)));
+    let (headings, mut absent) = (sieve.read_headings().map(str::to_owned).collect(), absent.into_iter());
+    let left = Vec::from_iter(table.rows.extract_if(.., |_| absent.next() == Some(true)));
+    let left = left.iter().map(|row| table.row_name(row.number));
+    notes.extend(examples::list("Routes that were left out for their status, or by --dig", left));
+    Ok(headings)
+}
+
+/// Returns those that are drawn, and have yet to be joined. `read` are the headings that have been read besides.
 pub fn read(
-    table: &Table,
+    (table, read): (&Table, &[String]),
     network: &mut Network,
     notes: &mut Vec<String>,
 ) -> Result<Vec<Drawn>, ImportError> {
     table.require(&[&ends(table)[..], &[COST]].concat())?;
-    table.say_unread(&[]);
+    table.say_unread(&Vec::from_iter(read.iter().map(String::as_str).chain([BRIDGE, TUNNEL, "layer"])));
     if let Some(heading) = table.heading(REVERSE_COST).filter(|_| !is_of_edges(table)) {
         table.account.say(format!(
             "{} changes nothing, since it is for edges from `source` to `target`",
@@ -136,7 +174,8 @@ fn add(
             check_length(table, row, [from, to].map(|town| network.towns[town].position), is_existing)?;
             network.routes.push(Route { ends: [from, to], cost, is_existing, ..Route::default() });
         }
-        let is_plan = row.attributes.as_ref().is_some_and(|attributes| is_of_plan(&attributes.fields()));
+        let fields = row.attributes.as_ref().map(Attributes::fields).unwrap_or_default();
+        let (is_plan, level) = (is_of_plan(&fields), Level::of(&fields).layer);
         for line in lines {
             let (mut towns, place) = (towns, |town: Option<usize>| Some(network.towns[town?].position));
             let line = turned(line.clone(), towns.map(place));
@@ -163,7 +202,15 @@ fn add(
             }
             let [from, to] = towns.map(place);
             let polyline = from.into_iter().chain(line).chain(to).collect();
-            drawn.push(Drawn { feature: row.number, towns, polyline, cost, is_existing, passes: None });
+            drawn.push(Drawn {
+                feature: row.number,
+                towns,
+                polyline,
+                cost,
+                is_existing,
+                level,
+                passes: None,
+            });
         }
     }
     let lines = if is_existing { "Existing cables" } else { "Routes" };

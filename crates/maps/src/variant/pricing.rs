@@ -33,6 +33,7 @@ pub fn options(draft: &Draft) -> BTreeMap<usize, u64> {
             Entry::Premises(town, count) => _ = premises.insert(own(*town), (*count).into()),
             Entry::Required(town) => _ = fixed.insert(own(*town)),
             Entry::WasServed(town) if !draft.terms.capacities.is_empty() => _ = fixed.insert(own(*town)),
+            Entry::Live(_, held) => fixed.extend(held.iter().copied().map(own)),
             Entry::Held(_, revenue) => has_prizes |= revenue.is_some(),
             Entry::Forced(edge, stub) => {
                 let edges = [edge, stub].into_iter().filter_map(|edge| draft.edges.get(edge.wrapping_sub(1)));

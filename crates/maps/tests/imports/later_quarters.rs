@@ -1,6 +1,6 @@
 //! An earlier plan is more than free cable: it has opened exchanges, and put customers on them.
 
-use crate::town::{Solved, Town, dataset, degrees, layer, lines, point};
+use crate::town::{Solved, Town, dataset, degrees, feature, layer, lines, point};
 use gridwise_maps::{Budget, Import, TooFar};
 use serde_json::{Value, json};
 
@@ -263,14 +263,71 @@ fn beside_a_full_exchanges_cable(lists_a: bool) -> Solved {
 #[test]
 fn no_exchange_takes_the_cable_of_anothers_customers() {
     let next = beside_a_full_exchanges_cable(false);
-    known::fails("an-exchange-takes-an-unlisted-customers-cable", "it runs over", || {
-        assert_eq!(served(&next), "", "it runs over the cable that feeds `a`");
-    });
+    assert_eq!(served(&next), "");
+    assert!(next.those("kind", "cable").iter().all(|own| own["site"] == "w"));
+    let ban = degrees([800.0, 0.0]).map(|own| own.to_string());
+    assert!(
+        next.variant(json!({"ban": [format!("{},{}", ban[1], ban[0])]})).err().unwrap().contains("cuts off")
+    );
+    assert_eq!(served(&next.what_if(json!({"site": ["w=skip"]}))), "b");
+}
+
+#[test]
+fn an_exchange_serves_new_sites_over_its_own_customers_cable() {
+    let (w, a) = ([exchange("w", 0.0, json!({"capacity": 2}))], [house("a", 1500.0, 9000)]);
+    let e = [exchange("e", 2000.0, json!({"capacity": 9}))];
+    let new = [house("b", 500.0, 9000), house("c", 1000.0, 8000), house("d", 1900.0, 9000)];
+    let first = street(&[&w, &a], None).plan();
+    let [cables, listed] = ["cable", "site"].map(|kind| Some(only(&first, |own| own["kind"] == kind)));
+    let whole = street(&[&w, &e, &new], Some(&first));
+    let apart = Town { existing: cables.clone(), more_existing: listed, ..whole.clone() };
+    for town in [Town { existing: cables, ..whole.clone() }, apart, whole] {
+        let next = town.plan();
+        let feeds = ["b", "d"].map(|id| next.those("site", id).last().unwrap()["exchange"].clone());
+        assert_eq!((&*served(&next), feeds), ("bd", [json!("w"), json!("e")]));
+        next.assert_costs(8130.0);
+        let at = |east| degrees([east, 0.0]).map(|own| own.to_string());
+        let force = json!({"force": [format!("{},{}", at(700.0)[1], at(700.0)[0])]});
+        next.what_if(force).assert_costs(8130.0);
+    }
+}
+
+#[test]
+fn nor_does_another_take_it_between_towns() {
+    let town = |id: &str, east: f64, mut terms: Value| {
+        terms["id"] = json!(id);
+        point([east, if id == "b" { 900.0 } else { 0.0 }], terms)
+    };
+    let plan = |is_later: bool, existing: Vec<&[u8]>| {
+        let sites = layer([
+            town("w", 0.0, json!({"source": 1, "capacity": 1, "serve": 1})),
+            town("j", 1000.0, json!({"serve": 0})),
+            town("a", 2000.0, json!({"serve": !is_later})),
+            town("e", 3000.0, json!({"source": is_later, "serve": is_later})),
+            town("b", 1000.0, json!({"serve": is_later})),
+        ]);
+        let routes = Some(dataset(b"from,to,cost\nw,j,10\nj,a,10\na,e,10\nj,b,10\ne,b,500\n"));
+        let existing = existing.into_iter().map(dataset).collect();
+        let import = Import { towns: Some(dataset(&sites)), routes, existing, ..Import::default() };
+        Solved::new(import.run(&Budget::unlimited()).unwrap().file)
+    };
+    let next = plan(true, vec![&plan(false, Vec::new()).geopackage]);
+    assert_eq!((&*served(&next), next.cost), ("b", 500.0));
+    next.what_if(json!({"site": ["b=serve"]})).assert_costs(500.0);
 }
 
 #[test]
 fn a_plan_says_so_if_it_moves_a_built_customer_to_another_exchange() {
     let next = beside_a_full_exchanges_cable(true);
+    assert_eq!(next.those("site", "a")[0]["exchange"], "e");
+    assert!(next.map["notes"].to_string().contains("another exchange, and need new fibre: 1 (`a`)"));
+}
+
+#[test]
+fn so_it_does_with_no_capacities() {
+    let (w, a) = ([exchange("w", 0.0, json!({}))], [house("a", 1500.0, 9000)]);
+    let e = [point([1500.0, 0.0], json!({"id": "e", "source": 1}))];
+    let next = street(&[&w, &e, &a], Some(&street(&[&w, &a], None).plan())).plan();
     known::fails("a-built-customer-changes-its-exchange-unsaid", "it was moved", || {
         let is_said = next.map["notes"].to_string().contains("another exchange");
         assert!(next.those("site", "a")[0]["exchange"] == "w" || is_said, "it was moved unsaid");
@@ -284,5 +341,30 @@ fn a_ring_that_is_built_needs_no_second_drop_to_its_exchange() {
         layer([point([10.0, -10.0], json!({"source": 1})), point([320.0, 200.0], json!({"protect": 1}))]);
     let town = Town { roads, sites, ..Town::default() };
     let next = Town { existing: Some(town.plan().geopackage), ..town }.plan();
-    known::fails("a-built-ring-digs-at-its-exchange", "it digs", || assert_eq!(next.cost, 0.0, "it digs"));
+    assert_eq!(next.cost, 0.0);
+}
+
+#[test]
+fn a_new_road_or_a_new_exchange_still_gives_a_built_site_its_second_route() {
+    let street: &[_] = &[[0.0, 0.0], [500.0, 0.0]];
+    let old = [point([0.0, 0.0], json!({"source": 1})), point([500.0, 10.0], json!({"protect": 1}))];
+    let town = Town { roads: lines(&[street]), sites: layer(old.clone()), ..Town::default() };
+    let town = Town { existing: Some(town.plan().geopackage), ..town };
+    let roads = lines(&[street, &[[0.0, 0.0], [0.0, -100.0], [500.0, -100.0], [500.0, 0.0]]]);
+    Town { roads, ..town.clone() }.plan().assert_costs(700.0);
+    let sites = layer(old.into_iter().chain([point([530.0, 0.0], json!({"source": 1}))]));
+    Town { sites, ..town }.plan().assert_costs(30.0);
+}
+
+#[test]
+fn two_built_drops_from_one_corner_of_an_exchange_are_two_routes() {
+    let roads = lines(&[&[[0.0, 0.0], [300.0, 0.0], [300.0, 300.0], [0.0, 300.0], [0.0, 0.0]]]);
+    let walls = [[20.0, 20.0], [60.0, 40.0], [40.0, 60.0], [20.0, 20.0]].map(degrees);
+    let x = feature("Polygon", json!([walls]), json!({"source": 1}));
+    let town =
+        Town { roads, sites: layer([x, point([320.0, 200.0], json!({"protect": 1}))]), ..Town::default() };
+    let first = town.plan();
+    let next = Town { existing: Some(first.geopackage.clone()), ..town }.plan();
+    next.assert_costs(0.0);
+    assert!([first, next].iter().all(|plan| plan.those("kind", "site")[1]["exposed"] != true));
 }

@@ -1,7 +1,10 @@
 //! Any split, order or overlap of a file gives the plan of the whole.
 
 use crate::questions::answered;
+use crate::readers::geopackage_of;
+use crate::saved::{kml, placemark};
 use crate::town::*;
+use geozero::{CoordDimensions, ToWkb};
 use gridwise_maps::gis::{Dataset, Source};
 use gridwise_maps::{Budget, Hints, Import, Renames};
 use rand::seq::SliceRandom;
@@ -294,13 +297,67 @@ fn half_a_pair_of_levels_hides_no_nodes_and_one_blank_end_is_not_cut_off() {
     solved([&roads, &sites, &[]], &Hints::default()).unwrap().assert_costs(800.0);
 }
 
+/// A site at the end of the road, in each format that can have a `zone` with nothing in it.
+fn blank_tiles() -> [Vec<u8>; 7] {
+    let (at, [longitude, latitude]) = ([900.0, 0.0], degrees([900.0, 0.0]));
+    let shape = geo::Geometry::Point([longitude, latitude].into());
+    let shape = shape.to_gpkg_wkb(CoordDimensions::xy(), Some(7), Vec::new()).unwrap();
+    let place = format!("<Point><coordinates>{longitude},{latitude}</coordinates></Point>");
+    [
+        format!("lon,lat,Zone\n{longitude},{latitude},\n").into(),
+        format!("lon,lat,zone\n{longitude},{latitude},NULL\n").into(),
+        format!("wkt,zone\nPOINT ({longitude} {latitude}),\n").into(),
+        layer([point(at, json!({"zone": null}))]),
+        layer([point(at, json!({"zone": " "}))]),
+        geopackage_of("zone", [(shape, "NULL")].into_iter()),
+        kml(&placemark(&place, "<ExtendedData><Data name='zone'><value/></Data></ExtendedData>")),
+    ]
+}
+
 #[test]
 fn a_tile_whose_column_is_blank_does_not_escape_the_answer() {
-    let tile =
-        |east: f64, zone| format!("lon,lat,zone\n{},48,{zone}\n", degrees([east, 0.0])[0]).into_bytes();
+    let north = layer([0.0, 100.0].map(|east| point([east, 0.0], json!({"zone": "North"}))));
+    for (number, blank) in blank_tiles().into_iter().enumerate() {
+        let cost = |answers: &[&str]| {
+            let hints = Hints { serve: answers.iter().map(|&own| own.into()).collect(), ..Hints::default() };
+            solved([&ring(), &[north.clone(), blank.clone()], &[]], &hints).map(|own| own.cost.round())
+        };
+        assert!(cost(&["zone=North"]).is_err_and(|own| own.contains("b.json: it is not known")), "{number}");
+        assert_eq!(cost(&["zone=North", "zone!=(blank)"]), Ok(100.0), "{number}");
+        assert_eq!(cost(&["zone=*"]), Ok(100.0), "{number}");
+        assert_eq!(cost(&["zone=North", "zone=(blank)"]), Ok(900.0), "{number}");
+    }
     let hints = Hints { serve: vec!["zone=North".into()], ..Hints::default() };
-    let plan = solved([&ring(), &[tile(0.0, "North"), tile(900.0, "")], &[]], &hints);
-    known::fails("a-tile-of-blanks-escapes-the-answer", "it is served", || {
-        assert!(!plan.is_ok_and(|own| own.cost > 1.0), "it is served");
-    });
+    solved([&ring(), &[north, sites(&[[900.0, 0.0]])], &[]], &hints).unwrap().assert_costs(900.0);
+}
+
+#[test]
+fn nor_does_a_tile_of_cable_or_of_marks() {
+    let ends = [[0., 0.], [300., 0.]];
+    let cost = |heading: &str, value: &str, answers: &[&str]| {
+        let duct =
+            |from: f64, value| layer([line(&[[from, 0.0], [from + 100.0, 0.0]], json!({heading: value}))]);
+        let (existing, more_existing) = (Some(duct(0.0, Some(value))), Some(duct(100.0, None)));
+        let town =
+            Town { roads: lines(&[&ends]), sites: sites(&ends), existing, more_existing, ..Town::default() };
+        answered(town, answers).import(&Budget::unlimited()).map(|own| Solved::new(own.file).cost.round())
+    };
+    assert!(cost("owner", "us", &["built owner=us"]).unwrap_err().contains("`owner`: `(blank)`"));
+    assert_eq!(cost("owner", "us", &["built owner=us", "built owner!=(blank)"]), Ok(200.0));
+    assert!(cost("built", "yes", &[]).unwrap_err().contains("`built`: `(blank)`"));
+    assert_eq!(cost("built", "yes", &["built built=*"]), Ok(200.0));
+    // As in one file.
+    assert_eq!(cost("status", "operational", &["built status=operational"]), Ok(100.0));
+    assert_eq!(cost("built", "", &[]), Ok(100.0));
+
+    let marked = |east, mark: Option<u8>| layer([point([east, 0.0], json!({"serve": mark}))]);
+    let tiles = [marked(0.0, Some(1)), marked(900.0, None)];
+    assert!(solved([&ring(), &tiles, &[]], &Hints::default()).err().unwrap().contains("b.json: feature 1"));
+}
+
+#[test]
+fn a_second_file_of_sites_does_not_let_the_first_pass_for_exchanges() {
+    let (first, second) = (sites(&[[0.0, 0.0], [100.0, 0.0]]), sites(&[[900.0, 0.0]]));
+    let fault = solved([&ring(), &[first.clone(), second], &[first]], &Hints::default()).err().unwrap();
+    assert!(fault.contains("a.json: it is given for the sites too"), "{fault}");
 }

@@ -1,6 +1,6 @@
 //! Between towns: revenue, exchanges, existing cable, areas to avoid, and what if.
 
-use crate::town::{Solved, area, degrees, layer, line};
+use crate::town::{Solved, area, degrees, layer, line, point};
 use gridwise_maps::gis::{Dataset, Source};
 use gridwise_maps::{Budget, Import, Imported};
 use serde_json::{Value, json};
@@ -242,4 +242,46 @@ fn a_town_opens_as_an_exchange_only_if_that_pays() {
     with(dear, Some(&plan.geojson)).assert_costs(0.0);
     with(["1,5,,", "1,100,,1", town, town, town], None).assert_costs(163.0);
     with(["1,5,1,", "1,100,2,", town, town, town], None).assert_costs(176.0);
+}
+
+fn cost_between(towns: &[u8], routes: &[u8], dig: &[&str]) -> Result<f64, String> {
+    let hints =
+        gridwise_maps::Hints { dig: dig.iter().map(|&own| own.into()).collect(), ..Default::default() };
+    let import = Import {
+        towns: Some(crate::town::dataset(towns)),
+        routes: Some(crate::town::dataset(routes)),
+        hints,
+        ..Import::default()
+    };
+    import.run(&Budget::unlimited()).map(|own| Solved::new(own.file).cost).map_err(|own| own.message)
+}
+
+#[test]
+fn a_route_that_is_cancelled_is_none_and_one_that_is_planned_counts() {
+    let cost = |status: &str, dig: &[&str]| {
+        let routes = format!("from,to,cost,status,zone\na,b,10,{status},x\na,b,20,planned,y\na,b,30,,z\n");
+        cost_between(b"id,lat,lon\na,50,9\nb,50,9.1\n", routes.as_bytes(), dig)
+    };
+    assert_eq!(
+        ["proposed", "built", "", "Cancelled"].map(|own| cost(own, &[])),
+        [10.0, 10.0, 10.0, 20.0].map(Ok)
+    );
+    assert!(cost("verworfen", &[]).unwrap_err().contains("`verworfen`"));
+    assert_eq!(cost("verworfen", &["status!=verworfen"]), Ok(20.0));
+    assert_eq!(cost("verworfen", &["all"]), Ok(10.0));
+    assert_eq!(cost("", &["zone=z"]), Ok(30.0));
+}
+
+#[test]
+fn a_route_on_a_bridge_meets_none_that_it_passes_over() {
+    let towns = layer([point([-900.0, 0.0], json!({})), point([0.0, -900.0], json!({}))]);
+    let cost = |bridge: &str| {
+        let routes = layer([
+            line(&[[-900.0, 0.0], [0.0, 0.0], [900.0, 0.0]], json!({"cost": 10, "bridge": bridge})),
+            line(&[[0.0, -900.0], [0.0, 0.0], [0.0, 900.0]], json!({"cost": 10})),
+            line(&[[900.0, 0.0], [0.0, 900.0]], json!({"cost": 10})),
+        ]);
+        cost_between(&towns, &routes, &[])
+    };
+    assert_eq!([cost("no"), cost("yes")], [Ok(10.0), Ok(30.0)]);
 }

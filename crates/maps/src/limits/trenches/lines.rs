@@ -3,7 +3,7 @@
 use crate::earth::{self, Position};
 use crate::hashing::HashMap;
 use crate::join::TOUCH_METRES;
-use crate::limits::lookup::bends;
+use crate::limits::lookup::{bends, exchange_buildings};
 use crate::model::draft::Draft;
 use crate::model::legend::{Entry, Stretch};
 use crate::price::role::Role;
@@ -90,12 +90,13 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
         }
     }
     let is_in_ring = built_rings(map, |edge| matches!(kinds[edge], Some(Kind::Duct | Kind::Dug)));
-    let blocks = blocks(map, &walk);
+    let (blocks, buildings) = (blocks(map, &walk), exchange_buildings(draft));
     let line = |edge: usize| {
         let kind = kinds[edge].filter(|_| is_on_cycle(edge))?;
         let course = match draft.edges[edge].ends.map(|end| draft.positions[end]) {
             [Some(from), Some(to)] => {
-                [&[from], bends.get(&edge).copied().unwrap_or_default(), &[to]].concat()
+                let bends = bends.get(&edge).copied().unwrap_or_default();
+                buildings.polyline(draft.edges[edge].ends[0] as u32 + 1, [from, to], bends)
             }
             _ => Vec::new(),
         };

@@ -4,26 +4,31 @@
 
 mod beside;
 mod lines;
+mod settled;
 mod sharing;
 mod streets;
 
 use super::edits;
 use crate::ImportError;
 use crate::model::draft::Draft;
+use crate::model::legend::Entry;
 use crate::read::site::Demand;
 use disjoint::DisjointSet;
 use lines::{Kind, Line};
 use proof::rings::Trenches;
+pub use settled::keep_bridges;
 use sharing::Sharing;
 use std::collections::BTreeSet;
 use streets::Streets;
 
-/// Returns how many metres of line have given way to another. `map` is the draft's.
-pub fn part(draft: &mut Draft, map: &Trenches) -> Result<f64, ImportError> {
+/// Returns how many metres of line have given way to another, and the edges that are [in doubt](settled). `map` is the draft's.
+pub fn part(draft: &mut Draft, map: &Trenches) -> Result<(f64, Vec<usize>), ImportError> {
     let lines = lines::on_cycles(draft, map);
     let overlaps = beside::overlaps(&lines, |line| draft.edges[line.edge].ends)?;
+    let has_a_past = draft.legend.iter().filter_map(Entry::site).any(|site| site.was_protected);
+    let doubtful = if has_a_past { settled::doubtful(draft, &lines, &overlaps) } else { Vec::new() };
     if overlaps.iter().all(Vec::is_empty) {
-        return Ok(0.0);
+        return Ok((0.0, doubtful));
     }
     let mut metres = vec![0.0; draft.edges.len()];
     lines.iter().for_each(|line| metres[line.edge] = line.metres);
@@ -43,7 +48,8 @@ pub fn part(draft: &mut Draft, map: &Trenches) -> Result<f64, ImportError> {
     edits::add(draft, necks.to_vec());
     // In their own order, so that a new price renumbers no vertex.
     edits::sever(draft, BTreeSet::from_iter(severed));
-    Ok(yielded.iter().filter(|&&own| lines[own].kind != Kind::Link).map(|&own| lines[own].metres).sum())
+    let metres = yielded.iter().filter(|&&own| lines[own].kind != Kind::Link).map(|&own| lines[own].metres);
+    Ok((metres.sum(), doubtful))
 }
 
 /// The edges to sever, so that no line that gave way is on a cycle. The cheapest stay whole, before the links that lead

@@ -50,9 +50,11 @@ pub fn layer(rows: Vec<Row>) -> Layer {
     Layer { name: "equipment", shape: Some(Shape::Point), columns: COLUMNS, rows }
 }
 
-/// A mast has no premises, and still needs a fibre. What an earlier plan served has its own.
-fn fibres_of(stop: &Stop) -> usize {
-    if stop.is_source || stop.was_served { 0 } else { stop.premises.max(1) as usize }
+/// A mast has no premises, and still needs a fibre. What an earlier plan served has its own, unless it has
+/// another `exchange` now.
+fn fibres_of(stop: &Stop, exchange: Option<&str>) -> usize {
+    let has_one = stop.was_served && stop.fed_by.is_none_or(|old| Some(old) == exchange);
+    if stop.is_source || has_one { 0 } else { stop.premises.max(1) as usize }
 }
 
 /// The ends of the runs, and the roots.
@@ -78,7 +80,10 @@ impl Tree {
                 nodes.push((number, run));
             }
         }
-        let stop = |(place, stop)| Some([joint_of[feed.node_of(stop)?], place, fibres_of(stop)]);
+        let stop = |(place, stop)| {
+            let node = feed.node_of(stop)?;
+            Some([joint_of[node], place, fibres_of(stop, feed.exchange_of(node))])
+        };
         let stops = Vec::from_iter(feed.stops.iter().enumerate().filter_map(stop).filter(|own| own[2] > 0));
         stops.iter().for_each(|&[joint, _, fibres]| joints[joint].premises += fibres);
         Self { joints, nodes, stops }

@@ -58,6 +58,10 @@ impl<'a> Dbf<'a> {
         }
     }
 
+    pub fn headings(&self) -> impl Iterator<Item = String> {
+        self.columns.iter().map(|own| own.0.clone())
+    }
+
     /// With those that were deleted.
     pub fn row_count(&self) -> usize {
         self.rows.len()

@@ -25,6 +25,7 @@ pub fn read(name: &str, bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
             None => (system.code() != 0).then_some(by_code),
         }
     }))?;
+    found.headings = header.columns().into_iter().flatten().map(|own| own.name().into()).collect();
     let (stated, mut features, mut number) = (header.features_count(), file.select_all()?, 0);
     while let Some(feature) = features.next()? {
         let mut properties = Properties(Fields::roomy());

@@ -13,6 +13,7 @@ use crate::error::quote;
 use crate::read::choice::{self, choose};
 use crate::read::given::Given;
 use crate::read::ledger::Account;
+use indexmap::IndexSet;
 use std::cell::OnceCell;
 
 /// What an import takes for each, from reading it to writing the instance. `tests/hostile.rs` holds it to these.
@@ -33,6 +34,8 @@ pub struct Found<'a> {
     pub(super) chosen: &'a OnceCell<String>,
     /// All that the file has.
     pub(super) layers: Vec<String>,
+    /// At least those of the layer's columns that may be blank throughout.
+    pub(super) headings: IndexSet<String>,
     pub(super) stated: Stated,
     pub(super) edges: Edges,
     pub(super) features: Vec<Feature>,
@@ -76,6 +79,15 @@ impl Found<'_> {
     /// The same, if it has no name but the file's.
     pub(super) fn choose_file(&self, name: &str) -> Result<(), Fault> {
         self.choose_all(&std::path::Path::new(name).file_stem().unwrap_or_default().to_string_lossy())
+    }
+
+    /// For a format whose headings come with its features.
+    pub(super) fn declare(&mut self, heading: &str) -> Result<(), Fault> {
+        if !self.headings.contains(heading) {
+            self.budget.spend(BYTES_PER_FEATURE + BYTES_PER_LETTER * heading.len())?;
+            self.headings.insert(heading.into());
+        }
+        Ok(())
     }
 
     pub(super) fn add(&mut self, feature: Feature) -> Result<(), Fault> {

@@ -4,7 +4,7 @@ use super::attributes::Fields;
 use super::crs::epsg;
 use super::dataset::{BYTE_ORDER_MARK, Fault, Feature, Source};
 use super::format::RECORD;
-use super::found::Found;
+use super::found::{BYTES_PER_FEATURE, Found};
 use super::geometry::{Geometry, Shape, wind};
 use super::purpose::Purpose;
 use super::system::Stated;
@@ -12,8 +12,10 @@ use crate::Budget;
 use crate::error::quote;
 use crate::read::encoding::{length_of_text, utf_16};
 use geojson::{GeometryValue, Position};
+use indexmap::IndexSet;
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use std::sync::{PoisonError, RwLock};
 
 /// The most that parsing takes for each byte of a whole file, and of one feature.
 const LIST_GROWTH: usize = 16;
@@ -147,12 +149,20 @@ fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<Optio
     };
     let Found { budget, purpose, .. } = *found;
     budget.spend(LIST_GROWTH * features.capacity())?;
+    let blank = RwLock::new(IndexSet::<String>::new());
     let parse = |text: &&RawValue, budget: &Budget| {
         budget.borrow(FEATURE_GROWTH * text.get().len())?;
         let parsed = serde_json::from_str(text.get()).map(|own: Unparsed| Unparsed {
             geometry: own.geometry.or(own.coordinates.map(|_| *text)),
             ..own
         });
+        let cells = parsed.iter().flat_map(|own| &own.properties).flat_map(Fields::unparsed);
+        for (name, _) in cells.filter(|own| own.1 == "null" || own.1.trim_matches(['"', ' ']).is_empty()) {
+            if !blank.read().unwrap_or_else(PoisonError::into_inner).contains(name) {
+                budget.spend(BYTES_PER_FEATURE + name.len())?;
+                blank.write().unwrap_or_else(PoisonError::into_inner).insert(name.into());
+            }
+        }
         Ok((feature(0, purpose, parsed), own_system(text.get())))
     };
     let mut first = None;
@@ -172,6 +182,8 @@ fn add_features(bytes: &[u8], object: Object, found: &mut Found) -> Result<Optio
         }
         found.add(Feature { number, ..feature })?;
     }
+    found.headings = blank.into_inner().unwrap_or_else(PoisonError::into_inner);
+    found.headings.sort_unstable();
     Ok(first.unwrap_or(of_all))
 }
 

@@ -69,6 +69,7 @@ pub fn read(bytes: &[u8], path: Option<&Path>, found: &mut Found) -> Result<(), 
     if columns.is_empty() {
         Err("the layer is not a plain table; export it as one")?;
     }
+    found.headings = columns.iter().map(|own| own.0.clone()).collect();
     let names: Vec<_> = columns.iter().map(|(name, _)| identifier(name)).collect();
     let mut query = database.prepare(&format!("SELECT {} FROM {}", names.join(","), identifier(&table)))?;
     let (mut rows, mut numbers) = (query.query([])?, 1..);

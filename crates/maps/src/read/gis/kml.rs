@@ -105,6 +105,11 @@ impl Placemarks {
                 Err(NOT_KML)?;
             }
             self.firsts.truncate(above.len());
+            if let ("SimpleField" | "SimpleData" | "Data", Some(name)) =
+                (&*element.tag, element.attribute("name"))
+            {
+                found.declare(name)?;
+            }
             match &*element.tag {
                 "name" if self.firsts.len() == above.len() => {
                     return self.name_late(element, name, above, found).map(|()| false);
@@ -198,11 +203,12 @@ impl Placemarks {
         let same = last.and_then(|last| last.folders.clone());
         found.budget.spend(folders.iter().filter(|_| same.is_none()).map(|name| 50 + name.len()).sum())?;
         let folders = same.or_else(|| Some(Arc::new(folders.into_iter().map(str::to_owned).collect())));
-        let (id, attributes) = (placemark.text_of("name").map(str::to_owned), self.fields(placemark).into());
+        let (id, attributes) =
+            (placemark.text_of("name").map(str::to_owned), self.fields(placemark, found)?.into());
         found.add(Feature { number: self.count, id, geometry, attributes, folders })
     }
 
-    fn fields(&self, placemark: &Element) -> Fields {
+    fn fields(&self, placemark: &Element, found: &mut Found) -> Result<Fields, Fault> {
         let (mut fields, description) = (Fields::default(), placemark.text_of("description"));
         let data = || placemark.all("ExtendedData").flat_map(|data| &data.children);
         fields.set("name", placemark.text_of("name"));
@@ -210,10 +216,9 @@ impl Placemarks {
         fields.set("description", Some(text).filter(|text| !text.is_empty()));
         // ArcGIS writes the attributes only there, as a table. Data of the same name wins.
         for [name, value] in pairs {
-            fields.set(
-                name.trim().trim_end_matches(':').trim_end(),
-                Some(value.trim()).filter(|value| !["", "<Null>"].contains(value)),
-            );
+            let name = name.trim().trim_end_matches(':').trim_end();
+            found.declare(name)?;
+            fields.set(name, Some(value.trim()).filter(|value| !["", "<Null>"].contains(value)));
         }
         for own in data().flat_map(|own| own.all("SimpleData").chain([own])) {
             let (name, value) =
@@ -242,7 +247,7 @@ impl Placemarks {
                 }
             }
         }
-        fields
+        Ok(fields)
     }
 }
 

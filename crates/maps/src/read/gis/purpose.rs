@@ -5,7 +5,7 @@ use super::geometry::Shape;
 use super::of_plan::{is_equipment, is_of_plan};
 
 /// What a layer is read for, which picks it from a file of several.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub enum Purpose {
     #[default]
     Roads,

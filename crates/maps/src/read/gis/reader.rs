@@ -190,6 +190,7 @@ impl<'a> Reader<'a> {
             layer,
             chosen,
             layers,
+            headings: Default::default(),
             stated: Stated::Nothing,
             edges: Edges::Planar,
             features,
@@ -217,6 +218,7 @@ impl<'a> Reader<'a> {
         // The decoders are other people's, and none of them promises never to panic.
         let left = catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err("the file is damaged".into()));
         let left = left.map_err(|fault: Fault| ImportError::in_file(account.file, fault))?;
+        account.declare(purpose, layer, found.headings.iter());
         account.claim(dataset.file.bytes, chosen.get().map_or("", |name| name), left);
         if let Some(folders) = chosen.get().map(|name| Arc::new(vec![name.clone()])) {
             account.pick(&found.layers, &folders[0]);

@@ -63,6 +63,7 @@ pub fn read(shapes: Source, companions: &[Source], found: &mut Found) -> Result<
     let mut table = Dbf::open(table, text("cpg").as_deref())?;
     let headings = companion(HEADINGS).map(serde_json::from_slice).transpose();
     table.restore(&headings.map_err(|_| format!("its .{HEADINGS} file is damaged"))?.unwrap_or_default());
+    found.headings = table.headings().collect();
     table.note().into_iter().for_each(|note| Account { file: shapes.name, ..found.account }.note(note));
     let indexed = companion("shx").and_then(|index| by_index(shapes.bytes, index));
     let records = indexed.filter(|records| records.len() == table.row_count());

@@ -78,6 +78,7 @@ pub fn read(sheet: &Sheet, column: usize, found: &mut Found) -> Result<(), Fault
     }
     found.account.has_named(&sheet.headings[column]);
     found.stated = Stated::Usually84;
+    found.headings = sheet.headings.iter().cloned().collect();
     let mut stated = sheet.rows.iter().filter_map(|row| system(row.text(column)));
     let first = stated.next();
     if let Some((one, other)) = first.zip(stated.find(|&code| Some(code) != first)) {

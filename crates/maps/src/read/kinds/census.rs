@@ -50,6 +50,8 @@ pub struct Values {
     pub has_records: bool,
     /// Whether it is no column of the file, but a tag that was packed into one.
     pub is_tag: bool,
+    /// Whether the layer has it, and no value in it.
+    pub is_blank: bool,
 }
 
 /// What makes kinds of cells.

@@ -4,6 +4,7 @@
 //! into a few kinds may tell just that, in whatever language, so the user is asked once. `journal/asking-once.md` says why.
 
 mod answers;
+mod blanks;
 mod census;
 mod opened;
 mod question;

@@ -47,6 +47,8 @@ pub struct Reading<'a> {
     pub blank: Says,
     /// Whether the user's answer about this heading would keep nothing, so that it is asked about whatever it holds.
     pub is_in_doubt: bool,
+    /// Whether its lines are routes that might be dug, so that `planned` is what they all are.
+    pub is_of_candidates: bool,
 }
 
 /// Access writes a yes as -1.
@@ -159,7 +161,10 @@ impl Reading<'_> {
                 None => Says::Unknown,
             },
             _ if value.is_empty() => self.blank,
-            Role::Status => worst(&|item| status(item, purpose)),
+            Role::Status => worst(&|item| match OURS.state(item) {
+                Some(State::ToCome) if self.is_of_candidates => Says::There,
+                _ => status(item, purpose),
+            }),
             Role::Done => match (flag(value), when()) {
                 (Some(true), _) | (_, Some(When::Past)) => Says::There,
                 // Among years, a 0 is no no.

@@ -1,6 +1,7 @@
 //! Decides once how each of a layer's columns is read, and then which features are there.
 
 use super::answers::{self, ALL, Answer};
+use super::blanks;
 use super::census::{Census, FOLDER, Kinds};
 use super::opened::Opened;
 use super::question;
@@ -51,9 +52,11 @@ fn is_vouched_for(said: &[(&Reading, String, Says)]) -> bool {
 
 impl<'a> Sieve<'a> {
     /// Any question goes to the ledger, and what it is about counts as there meanwhile. Features without `fields` are not judged.
+    /// `whole` gives all that a feature has.
     pub fn new<'f, T: Sync>(
         features: &'f [T],
         fields: impl Fn(&'f T) -> Option<Fields> + Sync,
+        whole: impl Fn(&'f T) -> Fields + Sync,
         metres: impl Fn(&'f T) -> Option<f64> + Sync,
         setting: Setting<'a>,
         budget: &Budget,
@@ -79,6 +82,7 @@ impl<'a> Sieve<'a> {
             kinds,
             is_answered: false,
         };
+        blanks::add_columns(&mut census, features, whole, &sieve.kinds, setting);
         sieve.bind(&census, setting);
         if setting.is_own_list && schema.is_none() {
             let is_ours = |own: &Reading| matches!(own.role, Role::Status) && !setting.is_chosen;
@@ -105,18 +109,14 @@ impl<'a> Sieve<'a> {
                 || own.is_in_doubt
         };
         let open = Vec::from_iter(sieve.readings.iter().filter(is_open));
+        let question = |open: &[&Reading]| {
+            question::of(open, &census, features, &fields, &metres, (purpose, &setting.name()), &sieve.kinds)
+        };
         if open.is_empty() {
             sieve.say(&census, account);
+            blanks::compare(&sieve.readings, &census, sieve.is_answered || takes_all, question, setting);
         } else {
-            account.ask(question::of(
-                &open,
-                &census,
-                features,
-                &fields,
-                metres,
-                (purpose, &setting.name()),
-                &sieve.kinds,
-            ));
+            account.ask(question(&open));
         }
         // What nothing reads says nothing of a road or a site, and they are many.
         sieve.readings.retain(|own| {
@@ -133,11 +133,13 @@ impl<'a> Sieve<'a> {
             Purpose::Sites => None,
             _ => hints.columns.choice(STATUS, |own| census.columns.contains_key(own)).flatten(),
         };
+        let is_of_candidates = purpose == Purpose::Roads && setting.is_own_list;
         let asks_again = !setting.are_exchanges && !setting.answers().any(|own| own.1 == ALL);
         named.into_iter().for_each(|heading| account.has_named(heading));
         for (heading, values) in &census.columns {
             let role = match named {
                 Some(own) if own == heading => Some(Role::of_works(heading).unwrap_or(Role::Status)),
+                _ if values.is_blank => blanks::role(heading, purpose),
                 _ => roles::of(heading, census, self.schema, setting, self.kinds.today),
             };
             // The code 1 of a status is not the 1 under `abandoned`.
@@ -154,7 +156,10 @@ impl<'a> Sieve<'a> {
                 takes_bare,
                 (answers::flag(purpose), account),
             );
-            let is_in_doubt = answer.would_keep_nothing() && asks_again;
+            // A line with no status is ordinary.
+            let is_ordinary =
+                values.is_blank && matches!(role, Some(Role::Status)) && purpose != Purpose::Sites;
+            let is_in_doubt = answer.would_keep_nothing() && asks_again && !is_ordinary;
             let answer = Some(answer).filter(|own| own.is_met);
             let is_overruled = named.is_some_and(|own| own != heading)
                 && !is_in_doubt
@@ -167,7 +172,14 @@ impl<'a> Sieve<'a> {
                     Role::Done => Reading::blank_of_done(values, setting.is_of_notes, self.kinds.today),
                     _ => Says::Nothing,
                 };
-                self.readings.push(Reading { heading: heading.clone(), role, answer, blank, is_in_doubt });
+                self.readings.push(Reading {
+                    heading: heading.clone(),
+                    role,
+                    answer,
+                    blank,
+                    is_in_doubt,
+                    is_of_candidates,
+                });
             }
         }
         self.is_answered = self.readings.iter().any(|own| own.answer.is_some());
@@ -193,6 +205,7 @@ impl<'a> Sieve<'a> {
                     answer: None,
                     blank: Says::Nothing,
                     is_in_doubt: false,
+                    is_of_candidates,
                 });
             }
         }

@@ -99,6 +99,7 @@ impl<'a> Table<'a> {
                     cells: row.cells,
                     ..Row::default()
                 });
+                account.declare(purpose, dataset.layer, sheet.headings.iter());
                 (table.headings, table.rows) = (sheet.headings, rows.collect());
                 table.may_be_cut_short = sheet.may_be_cut_short;
                 table.bind(expected)?;

@@ -58,8 +58,9 @@ pub fn of_cables<'a, T: Sync>(
     };
     // Where a plan and a layer were merged, a blank in the other's column says nothing.
     let metres = |own: &'a T| cable(own).geometry.map(Geometry::metres);
-    let of_plan = Sieve::new(all, notes, metres, Setting { is_of_notes: true, ..setting }, budget)?;
-    let of_layer = Sieve::new(all, columns, metres, setting, budget)?;
+    let whole = |own: &'a T| cable(own).fields;
+    let of_plan = Sieve::new(all, notes, whole, metres, Setting { is_of_notes: true, ..setting }, budget)?;
+    let of_layer = Sieve::new(all, columns, whole, metres, setting, budget)?;
     let status = |own: &'a T| {
         let judged = columns(own).map(|own| (&of_layer, own)).or_else(|| Some((&of_plan, notes(own)?)));
         let status = judged.map(|(sieve, fields)| sieve.status(|heading| fields.text(&[heading])));

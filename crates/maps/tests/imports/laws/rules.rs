@@ -23,6 +23,14 @@ fn customers(plan: &Solved) -> impl Iterator<Item = &Value> {
     sites(plan).into_iter().filter(|own| own["status"] == "served" && own["source"] != true)
 }
 
+fn leads_to(plan: &Solved, cable: &Value, site: &Value) -> bool {
+    let above = |end: &&Value| {
+        plan.those("kind", "cable").into_iter().find(|own| own["to"] == **end).map(|own| &own["from"])
+    };
+    let end = ["served_at", "site", "town"].iter().map(|name| &site[name]).find(|own| own.is_string());
+    std::iter::successors(end, above).any(|end| *end == cable["to"])
+}
+
 fn changed(file: &str, changes: &[&str]) -> Result<String, String> {
     let one = |file: String, site: &&str| Ok(variant(&file, json!({"site": [site]}))?.imported.file);
     changes.iter().try_fold(file.into(), one)
@@ -187,6 +195,22 @@ fn no_later_quarter_overfills_an_exchange_or_unplugs_a_customer() {
                         .then(|| format!("case {case}: {load} on {exchange}")),
                 );
             }
+            let trespasses = |(line, cable): &(Vec<[f64; 2]>, &Value)| {
+                let is_live = |old: &&(Vec<[f64; 2]>, &Value)| {
+                    let is_gone = |site: &&Value| {
+                        !sites(&next).iter().any(|own| id(own) == id(site) && own["status"] == "served")
+                    };
+                    customers(&first).filter(is_gone).any(|site| leads_to(&first, old.1, site))
+                };
+                let touches = |old: &(Vec<[f64; 2]>, &Value)| line.iter().any(|at| old.0.contains(at));
+                cables(&first)
+                    .iter()
+                    .filter(is_live)
+                    .any(|old| old.1["exchange"] != cable["exchange"] && touches(old))
+            };
+            let taken = cables(&next).into_iter().filter(trespasses);
+            faults
+                .extend(taken.map(|own| format!("case {case}: {} takes another's cable", own.1["exchange"])));
             let lost = sites(&next)
                 .into_iter()
                 .filter(|own| own["status"] == "does_not_pay" && own["was_served"] == true);

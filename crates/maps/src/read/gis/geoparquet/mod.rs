@@ -47,6 +47,7 @@ pub fn read(name: &str, bytes: &[u8], found: &mut Found) -> Result<(), Fault> {
         }
         found.account.computed(own.name());
     }
+    found.headings = columns.iter().map(|own| own.name().into()).collect();
     let schema = Type::group_type_builder(metadata.schema().name()).with_fields(columns).build()?;
     let (purpose, index) = (found.purpose, Index::of(metadata));
     let feature = |row: Row, before: i64| {
