@@ -25,4 +25,4 @@ No ban or forced route is a proved saving. A plan that is given back costs nothi
 
 They found three bugs that no reproducer had: [a route that was too far](bugs/a-route-that-was-too-far-is-dug-again.md), [a mast that is won twice](bugs/built-towns-are-won-again.md) and [a town that a cable only passed](bugs/a-built-cable-meets-a-town-that-it-passed.md).
 
-On real roads [a built ring may still dig a little](bugs/a-built-ring-digs-at-its-exchange.md). One more case costs more, and rightly. With `--too-far leave`, a drop to the built cable may bring a site within the limit, and it must then be served.
+On real roads [a built ring still dug](bugs/a-built-ring-digs-at-its-exchange.md). One case costs more, and rightly. With `--too-far leave`, a drop to the built cable may bring a site within the limit, and it must then be served.

@@ -70,6 +70,17 @@ def test_a_capacity_is_kept_in_python_and_on_a_fleet(tmp_path, lab):
         limited(tmp_path, 2)
 
 
+def test_a_fleet_says_why_capacities_leave_no_plan(lab):
+    star = (
+        "SECTION Graph\nNodes 5\nEdges 4\nE 1 3 5\nE 2 3 6\nE 3 4 1\nE 3 5 1\nEND\nSECTION Terminals\nTerminals 2\n"
+        "T 4\nT 5\nRootP 1\nRootP 2\nEND\nSECTION Exchanges\nC 1 1\nC 2 1\nEND\nEOF\n"
+    )
+    job = json.loads(lab.request("/v1/jobs", star.encode()))["job"]
+    answer = json.loads(lab.request(f"/v1/jobs/{job}?wait=60"))
+    assert answer["status"] == "infeasible"
+    assert ["No plan keeps the capacities" in note for note in answer["notes"]] == [True]
+
+
 def test_the_page_keeps_a_capacity(page):
     upload(page, **FILES, sites=("c.csv", LIMITED.format(5).encode()))
     expect(page.locator("#bill tr", has_text="exchange y")).to_be_visible()

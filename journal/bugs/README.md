@@ -6,12 +6,8 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
-| [A protected plan that is given back digs a little more, mostly at its exchange](a-built-ring-digs-at-its-exchange.md) | Open |
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
-| [A line gives way in a shared trench, though the best plan could have used it safely](a-line-gives-way-to-a-ring-that-it-could-pass.md) | Open |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
-| [A tile of blanks escapes an answer](a-tile-of-blanks-escapes-the-answer.md) | Open |
-| [An exchange takes over the cable of another's customers, if those are not listed again](an-exchange-takes-an-unlisted-customers-cable.md) | Open |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
 | [A ban is proved to leave a protected site no plan, though it has another drop](a-ban-cuts-off-a-protected-site.md) | Fixed |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
@@ -30,10 +26,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A built drop that ended a few metres from its site was dug again](a-built-drop-to-the-wall-was-dug-again.md) | Fixed |
 | [A built part of a drop was dug twice if it began under a building](a-built-drop-under-a-building-was-dug-twice.md) | Fixed |
 | [A built `Drop` served the neighbours](a-built-drop-with-a-capital.md) | Fixed |
+| [A protected plan that was given back dug again, mostly at its exchange](a-built-ring-digs-at-its-exchange.md) | Fixed |
 | [A built ring was cut at a hairpin, and dug again](a-built-ring-was-cut-at-a-hairpin.md) | Fixed |
 | [Existing cable that was drawn along a bridge was linked to the road beneath](a-cable-along-a-bridge-met-the-road-beneath.md) | Fixed |
 | [Existing cable that ended on a bridge was linked to the road beneath](a-cable-came-down-from-a-bridge.md) | Fixed |
 | [A cable that two earlier plans held no longer served the site at its end](a-cable-in-two-plans-lost-its-last-site.md) | Fixed |
+| [Between towns, a cancelled route was dug, and a bridge met the route beneath it](a-cancelled-route-was-dug.md) | Fixed |
 | [A rate card that labels a few rows had those off](a-cards-few-labels-turned-their-rows-off.md) | Fixed |
 | [On a file from an earlier build, a tariff that changed nothing "costs 56.05 less, and that is proved"](a-change-of-rules-was-a-proved-saving.md) | Fixed |
 | [A closed candidate takes its building's premises along](a-closed-candidate-takes-its-building-along.md) | Fixed |
@@ -70,6 +68,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A variant still cut a road where a forbidden side road had met it](a-forbidden-side-road-left-its-junction.md) | Fixed |
 | [A forced cable took 5 cm of another duct](a-forced-cable-took-a-speck-of-its-neighbour.md) | Fixed |
 | [To force a candidate's drop lets cable through its closed plot](a-forced-drop-lends-a-candidates-plot.md) | Fixed |
+| [To force a plan's own drop let a route that was too far be longer](a-forced-drop-loosened-its-route.md) | Fixed |
 | [With capacities, a forced route overfilled an exchange, or was paid for and not laid](a-forced-route-joined-two-exchanges.md) | Fixed |
 | [A forced route was paid for beside its built cable](a-forced-route-left-its-built-cable.md) | Fixed |
 | [A forced route gave a site a route over its limit](a-forced-route-lengthened-a-route.md) | Fixed |
@@ -88,6 +87,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A layer with `kind` and `metres` passed for a plan](a-layer-passed-for-a-plan.md) | Fixed |
 | [A plan that was given back beside its layer of duct lost joints, and short drops](a-layer-took-a-plans-joints-away.md) | Fixed |
 | [A layer's name was taken for a level](a-layers-name-was-taken-for-a-level.md) | Fixed |
+| [A line gave way in a shared trench, though the best plan could have used it safely](a-line-gives-way-to-a-ring-that-it-could-pass.md) | Fixed |
 | [An id of 16 digits in a workbook lost its last](a-long-id-in-a-workbook-was-rounded.md) | Fixed |
 | [A long leg of a file in metres was taken to be straight in degrees](a-long-leg-was-straight-in-degrees.md) | Fixed |
 | [A longer row for 1.1 priced the code 1.10](a-longer-row-took-code-1-10.md) | Fixed |
@@ -131,6 +131,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A road's column hid a note whose heading begins alike](a-roads-column-hid-a-note-that-begins-alike.md) | Fixed |
 | [With `--too-far serve`, a built plan is dug again](a-route-that-was-too-far-is-dug-again.md) | Fixed |
 | [To forbid a road "saved money, and that is proved", since its sites were then offered other drops](a-saving-from-other-drops-was-proved.md) | Fixed |
+| [With a second file of sites, the first could become exchanges](a-second-file-of-sites-hid-the-guard.md) | Fixed |
 | [A GeoJSON shape's own `crs` was passed over](a-shapes-own-crs.md) | Fixed |
 | [A site in two files lost its terms, or counted twice](a-site-in-two-files-lost-its-terms.md) | Fixed |
 | [A drop round the end of a river took a site's straight drops away](a-slanting-drop-took-straight-ones-away.md) | Fixed |
@@ -150,6 +151,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A tariff's `name` or `source` turned its row off](a-tariffs-label-turned-it-off.md) | Fixed |
 | [A tariff for `drops` or `track;path` priced nothing](a-tariffs-list-or-plural-priced-nothing.md) | Fixed |
 | [A cable far away could change where a town met a route that doubles back](a-tie-fell-by-the-order-of-an-index.md) | Fixed |
+| [A tile of blanks escaped an answer](a-tile-of-blanks-escapes-the-answer.md) | Fixed |
 | [A town beside a route was not joined to the cable that is built along it](a-town-met-only-the-first-of-two-lines.md) | Fixed |
 | [A town that was taken in lost its revenue](a-town-that-was-taken-in-lost-its-revenue.md) | Fixed |
 | [A layer with each street once for each direction lost its bridges](a-two-way-bridge-was-cut-off.md) | Fixed |
@@ -169,6 +171,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [An edit of a prize that sites share missed the bill](an-edit-of-a-shared-prize-missed-the-bill.md) | Fixed |
 | [An instance that was saved again lost its legend, or was refused for its start](an-editor-lost-the-legend.md) | Fixed |
 | [With a reach, a variant that changes nothing is cheaper beside a candidate](an-empty-variant-is-cheaper-beside-a-candidate.md) | Fixed |
+| [An exchange took over the cable of another's customers, if those were not listed again](an-exchange-takes-an-unlisted-customers-cable.md) | Fixed |
 | [An exchange was lost to a program's spelling of yes](an-exchange-was-lost-to-its-spelling.md) | Fixed |
 | [An exchange's own revenue is won in every quarter](an-exchanges-revenue-is-won-every-quarter.md) | Fixed |
 | [A bill showed a rate that had not priced its cables, and called the difference rounding](an-old-bill-has-the-new-rate.md) | Fixed |
@@ -654,7 +657,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
-| [A later quarter moves a built customer to another exchange, and says nothing](a-built-customer-changes-its-exchange-unsaid.md) | Open |
+| [With no capacities, a later quarter moves a built customer to another exchange, and says nothing](a-built-customer-changes-its-exchange-unsaid.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [A prize just under the limit fails a job with capacities](a-dear-prize-fails-a-job-with-capacities.md) | Open |
 | [A cancel that was under way replaces a `time_limit` that was shown](a-late-cancel-replaces-a-time-limit.md) | Open |
@@ -714,6 +717,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A file picker closed the form for a new job](a-file-picker-closed-the-form.md) | Fixed |
 | [A file that had lent a damaged piece still counted as sound](a-file-that-lent-a-damaged-piece-counted-as-sound.md) | Fixed |
 | [A filtered plan in two layers was refused](a-filtered-plan-in-two-layers-was-refused.md) | Fixed |
+| [A fleet did not say that its capacities left a job without a plan](a-fleet-did-not-say-why-there-is-no-plan.md) | Fixed |
 | [A forgotten job passed for an outage](a-forgotten-job-passed-for-an-outage.md) | Fixed |
 | [A fleet that is founded while peers stall has too few keepers at first](a-founding-leaves-out-stalled-peers.md) | Fixed |
 | [A plan that costs nothing may be left unproved](a-free-plan-is-left-unproved.md) | Fixed |

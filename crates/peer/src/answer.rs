@@ -1,6 +1,6 @@
 //! From the protocol's view of a job to the answer that a user sees, on a fleet or alone.
 
-use crate::loader::{JobSettings, Loaded, fall_back_on_start, shown_edges};
+use crate::loader::{JobSettings, Loaded, fall_back_on_start, may_lack_room, shown_edges};
 use api::{Answer, Assurance, Rounded, RoundedEdge, TimeLeft};
 use protocol::{JobOptions, JobView, Status};
 use rayon::prelude::*;
@@ -19,6 +19,8 @@ pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
     let more_notes = maps::may_lack_notes(&settings.notes).then(|| MORE_NOTES.to_owned());
     // A rule's search is always checked, but its bound is then somebody's word.
     let is_vouched = settings.origin.as_ref().is_some_and(|origin| origin.vouched_by.is_some());
+    let lacks_a_plan = settings.may_lack_room && cost.is_none() && settings.start.is_none();
+    let why = why_no_plan(status(view.status)).filter(|_| lacks_a_plan && status(view.status).has_ended());
     Answer {
         job: view.job.to_string(),
         name: view.options.name.clone(),
@@ -43,7 +45,7 @@ pub fn outline(view: &JobView, settings: &JobSettings) -> Answer {
         ended_by: view.ended_by.map(|peer| peer.address.to_string()),
         failure: view.failure.clone(),
         rounded: settings.rounded_to.map(|decimals| Rounded { decimals, cost: None, tree: None }),
-        notes: settings.notes.iter().cloned().chain(more_notes).collect(),
+        notes: settings.notes.iter().cloned().chain(why).chain(more_notes).collect(),
         start: settings.start.clone(),
         resumes: resumes(&view.options),
         restored: settings.origin.clone(),
@@ -85,7 +87,9 @@ pub(crate) fn with_trees(mut answer: Answer, trees: &Trees, loaded: &Loaded) -> 
     }
     if let Some(instance) = loaded.file() {
         answer.notes = instance.notes().to_vec();
-        answer.notes.extend(why_no_plan(&answer, instance));
+        answer
+            .notes
+            .extend(why_no_plan(answer.status).filter(|_| answer.cost.is_none() && may_lack_room(instance)));
         // Trees that tie after rounding differ in the file's numbers, and a certificate may be about any of them.
         let best = trees.best.as_ref().filter(|_| answer.status == api::Status::OptimalRounded);
         let best = best.and_then(|best| loaded.stated_edges(best)).map(|own| shown_edges(instance, own));
@@ -119,16 +123,16 @@ pub fn with_numbers(answer: Answer, view: &JobView, loaded: &Loaded) -> Option<(
     Some((Answer { instance: hash, notes, edges: Some(Vec::new()), ..answer }, Some(edges)))
 }
 
-fn why_no_plan(answer: &Answer, instance: &steiner::Instance) -> Option<String> {
-    let has_capacities = instance.exchanges().is_some_and(|terms| !terms.capacities.is_empty());
-    let why = match answer.status {
+/// Of a job that has none, and [may lack room](may_lack_room).
+fn why_no_plan(status: api::Status) -> Option<String> {
+    let why = match status {
         api::Status::Infeasible => {
             "No plan keeps the capacities, though they add up: two exchanges share no cable."
         }
         api::Status::Failed => return None,
         _ => "No plan within the capacities has been found yet. More time or a start may give one.",
     };
-    (answer.cost.is_none() && has_capacities && instance.is_feasible()).then(|| why.into())
+    Some(why.into())
 }
 
 pub(crate) fn resumes(options: &JobOptions) -> Option<String> {

@@ -9,6 +9,8 @@ const GROUP: u64 = 4;
 const PROTECTED: u64 = 8;
 const HAS_ALLOWANCE: u64 = 16;
 const HAS_GATE: u64 = 32;
+/// The whole role of a junction in a shared trench.
+const SHARED: u64 = HAS_ALLOWANCE | HAS_GATE;
 
 const COLUMNS_OF_EDGES: usize = 6;
 
@@ -40,6 +42,8 @@ pub struct Site {
     pub allowance: Option<u32>,
     /// Of a candidate exchange: itself if it is that gate, and otherwise it is a yard of it. Neither has a limit of its own.
     pub gate: Option<u32>,
+    /// The number of a shared trench. Nothing else is asked of such a junction.
+    pub trench: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -97,9 +101,14 @@ impl Graph {
                 (site.is_protected, PROTECTED),
                 (site.allowance.is_some(), HAS_ALLOWANCE),
                 (site.gate.is_some(), HAS_GATE),
+                (site.trench.is_some(), SHARED),
             ];
             roles.push(bits.into_iter().filter(|bit| bit.0).fold(demand, |role, bit| role | bit.1));
-            site.allowance.or(site.gate).into_iter().for_each(|own| allowances.push(own.into()));
+            site.allowance
+                .or(site.gate)
+                .or(site.trench)
+                .into_iter()
+                .for_each(|own| allowances.push(own.into()));
         }
         let numbers = Column::runs(self.edges.iter().map(|edge| edge.number));
         let vertices = Column::runs(self.sites.iter().map(|site| site.vertex));
@@ -139,7 +148,7 @@ impl Graph {
         let mut allowances = columns.at_most(count)?.into_iter();
         ensure(vertices.len() == count && columns.unread.is_empty())?;
         let site = |(vertex, role): (u32, u64)| {
-            ensure(role < HAS_GATE + HAS_ALLOWANCE)?;
+            ensure(role <= SHARED)?;
             let demand = match role % GROUP {
                 0 => None,
                 1 => Some(Demand::Required),
@@ -150,9 +159,10 @@ impl Graph {
             };
             let number =
                 (role >= HAS_ALLOWANCE).then(|| short(allowances.next().unwrap_or(u64::MAX))).transpose()?;
-            let [allowance, gate] = [HAS_ALLOWANCE, HAS_GATE].map(|bit| number.filter(|_| role & bit > 0));
+            let [allowance, gate, trench] =
+                [HAS_ALLOWANCE, HAS_GATE, SHARED].map(|bits| number.filter(|_| role & SHARED == bits));
             let (is_group, is_protected) = (role & GROUP > 0, role & PROTECTED > 0);
-            Ok(Site { vertex, demand, is_group, is_protected, allowance, gate })
+            Ok(Site { vertex, demand, is_group, is_protected, allowance, gate, trench })
         };
         vertices.into_iter().zip(roles).map(site).collect()
     }

@@ -20,6 +20,7 @@ fn contents(dice: &mut Pcg64) -> Vec<Contents> {
             is_group: dice.random(),
             is_protected: dice.random(),
             gate: None,
+            trench: None,
             allowance: dice.random::<bool>().then(|| dice.random()),
         });
         let coordinates = [-0.0, 0.0, -179.9999999, 52.1234567, 1e300, 214.7483648, dice.random()];

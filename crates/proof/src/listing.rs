@@ -56,6 +56,8 @@ pub(crate) struct Listing<N> {
     pub lengths: Vec<u32>,
     pub allowances: BTreeMap<Vertex, u32>,
     pub protected: Vec<Vertex>,
+    /// Junctions, each with the number of its shared trench.
+    pub shared: Vec<(Vertex, u32)>,
     pub terms: Option<Listed>,
 }
 
@@ -73,6 +75,9 @@ impl<N: Number> Listing<N> {
     pub fn finish(mut self, decimals: Option<u32>) -> Checked<Counted> {
         let vertex_count = self.vertex_count;
         ensure!(vertex_count <= MAX_VERTICES, "no usable count of vertices");
+        let is_in_range = self.shared.iter().all(|own| (own.0 as usize) < vertex_count);
+        let has_a_rule = self.shared.is_empty() || !self.protected.is_empty();
+        ensure!(is_in_range && has_a_rule, "a shared trench is out of range, or no site is protected");
         ensure!(self.named().all(|vertex| (*vertex as usize) < vertex_count), "a vertex is out of range");
         let in_terms = self
             .terms
@@ -93,6 +98,8 @@ impl<N: Number> Listing<N> {
         ensure!(protected.is_empty() || routes.is_none(), "it has both protected sites and a longest route");
         let trenches = self.edges.iter().filter(|_| !protected.is_empty());
         let trenches = trenches.map(|(ends, cost)| (*ends, cost.in_units(shift))).collect();
+        let shared = self.shared.iter().filter_map(|&(own, trench)| Some((kept.vertex(own + 1)?, trench)));
+        let shared = Vec::from_iter(shared);
         let listed = self.terms.take();
         let is_alone = |own: &Listed| protected.is_empty() && (routes.is_none() || own.capacities.is_empty());
         ensure!(listed.iter().all(is_alone), "its Exchanges section does not go with its other rule");
@@ -103,8 +110,9 @@ impl<N: Number> Listing<N> {
         let terms = listed.map(|own| Terms::new(own, &sites)).transpose()?;
         let is_site = |site| sites.required.contains(site) || sites.prizes.contains_key(site);
         ensure!(protected.iter().all(is_site), "a protected vertex is no site");
-        let rings =
-            (!protected.is_empty()).then(|| Trenches::of_file(trenches, &sites, &protected)).transpose()?;
+        let rings = (!protected.is_empty())
+            .then(|| Trenches::of_file(trenches, &sites, &protected, &shared))
+            .transpose()?;
         let routes = network
             .zip(limits)
             .map(|(own, limits)| own.with_sites(&sites, &limits, terms.as_ref()))

@@ -175,7 +175,7 @@ impl Part {
         }
         let (mut prizes, mut allowances) = (prizes.into_iter(), allowances.into_iter());
         let site = |(vertex, role): (Vertex, u64)| {
-            ensure!(role < 48, "a role is not one that the checker knows");
+            ensure!(role <= 48, "a role is not one that the checker knows");
             let missing = || rejection!("a column is too short");
             let prize = (role & 3 == 2).then(|| prizes.next().ok_or_else(missing)).transpose()?;
             let allowance =
@@ -199,7 +199,10 @@ impl Part {
             listing.roots.extend((role & 3 == 3).then_some(vertex));
             listing.groups.extend((role & 4 > 0).then_some(vertex));
             listing.protected.extend((role & 8 > 0).then_some(vertex));
-            if let Some(gate) = allowance.filter(|_| role >= 32) {
+            if let Some(trench) = allowance.filter(|_| role == 48) {
+                listing.shared.push((vertex, trench));
+                continue;
+            } else if let Some(gate) = allowance.filter(|_| role >= 32) {
                 let terms = listing.terms.get_or_insert_default();
                 if gate == vertex {
                     terms.gates.push(gate)

@@ -27,6 +27,7 @@ const HOLDS_A_ROOT: u8 = 64;
 const CLOSED: u8 = 128;
 /// Of a role.
 const PROTECTED: u64 = 8;
+const SHARED: u64 = 48;
 const OF_A_CANDIDATE: u64 = 32;
 const UNSEEN: u64 = u64::MAX;
 
@@ -142,7 +143,7 @@ impl Sites {
             for (vertex, role, prize, limit) in sites? {
                 let marks = own.marks.get_mut(vertex as usize);
                 let marks = marks.ok_or_else(|| rejection!("a vertex is out of range"))?;
-                if role & PROTECTED > 0 || *marks > 0 {
+                if role & PROTECTED > 0 || role == SHARED || *marks > 0 {
                     return Ok(None);
                 }
                 *marks = role as u8 & (DEMAND | GROUP) | LISTED;

@@ -72,6 +72,10 @@ impl<'a> Reader<'a> {
                 )
             }
             (Some("protection"), ["p", site]) => self.listing.protected.push(vertex(site)?),
+            (Some("protection"), ["s", junction, trench]) => {
+                let trench = trench.parse().map_err(|_| rejection!("a trench's number is malformed"))?;
+                self.listing.shared.push((vertex(junction)?, trench))
+            }
             (Some("exchanges"), [kind @ ("c" | "w"), site, count]) => {
                 let terms = self.listing.terms.get_or_insert_default();
                 let count = count.parse().map_err(|_| rejection!("a count is malformed"))?;

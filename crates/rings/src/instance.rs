@@ -31,6 +31,7 @@ impl Instance {
         graph.terminals().iter().for_each(|&site| points[site as usize].absence = None);
         sites.groups.iter().for_each(|&site| points[site as usize].is_group = true);
         file.protected().iter().for_each(|&site| points[site as usize].is_protected = true);
+        file.shared_trenches().iter().for_each(|&(own, trench)| points[own as usize].trench = Some(trench));
         let edges = graph.edges().iter().map(|edge| (edge.ends, edge.cost)).collect();
         let map = Arc::new(Trenches::new(edges, points, &sites.roots).map_err(|why| Failure(why.0))?);
         let start = file.start().and_then(|given| mend(&file, &map, given)).map(Arc::new);

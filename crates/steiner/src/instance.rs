@@ -28,7 +28,7 @@ pub struct Instance {
     graph: Arc<Graph>,
     sites: Arc<Sites>,
     routes: Option<Routes>,
-    protected: Vec<Vertex>,
+    protected: format::Protection,
     exchanges: Option<format::Exchanges>,
     model: LazyModel,
     numbering: Numbering,
@@ -298,7 +298,12 @@ impl Instance {
 
     /// The sites that no single cut may part from the roots, sorted. Nor does it keep this rule.
     pub fn protected(&self) -> &[Vertex] {
-        &self.protected
+        &self.protected.sites
+    }
+
+    /// The junctions that lie in a shared trench, each with its number.
+    pub fn shared_trenches(&self) -> &[(Vertex, u32)] {
+        &self.protected.shared
     }
 
     /// Nor does it keep these terms.

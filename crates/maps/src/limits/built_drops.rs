@@ -3,7 +3,9 @@
 
 use super::edits;
 use super::lookup::marks;
+use crate::earth::Plane;
 use crate::hashing::HashMap;
+use crate::join::TOUCH_METRES;
 use crate::model::draft::Draft;
 use crate::model::tips;
 use crate::price::role::Role;
@@ -12,6 +14,7 @@ use crate::read::site::Demand;
 pub fn part(draft: &mut Draft) {
     let mut is_built_drop = marks(draft, |stretch| stretch.1 == Role::ExistingDrop);
     let is_line = marks(draft, |stretch| stretch.1 != Role::Drop);
+    let is_road = marks(draft, |stretch| matches!(stretch.1, Role::Road | Role::Existing));
     let mut lines = HashMap::<_, Vec<usize>>::default();
     for edge in (0..draft.edges.len()).filter(|&edge| is_built_drop[edge]) {
         lines.extend(draft.edges[edge].ends.map(|end| (end, Vec::new())));
@@ -36,14 +39,15 @@ pub fn part(draft: &mut Draft) {
         for &first in &lines[&start] {
             let (mut edge, mut vertex) = (first, start);
             while std::mem::take(&mut is_built_drop[edge]) {
-                vertex ^= draft.edges[edge].ends[0] ^ draft.edges[edge].ends[1];
-                let all = &lines[&vertex];
-                let is_foot = all.iter().any(|&own| own != edge && !is_built_drop[own]);
-                edge = all
+                let before = vertex;
+                vertex = beyond(draft, edge, before);
+                let goes_on =
+                    |&next: &usize| is_straight(draft, [before, vertex, beyond(draft, next, vertex)]);
+                let all = lines[&vertex]
                     .iter()
                     .copied()
-                    .find(|&next| !is_foot && passes(draft, vertex, [edge, next]))
-                    .unwrap_or(edge);
+                    .filter(|_| !lines[&vertex].iter().any(|&own| is_road[own]));
+                edge = all.filter(|&next| is_built_drop[next]).find(goes_on).unwrap_or(edge);
             }
         }
     }
@@ -84,8 +88,7 @@ fn follow(
 ) -> Option<Vec<(usize, [usize; 2])>> {
     let mut way = vec![(vertex, [edge; 2])];
     loop {
-        let [from, to] = draft.edges[edge].ends;
-        vertex = if from == vertex { to } else { from };
+        vertex = beyond(draft, edge, vertex);
         let all = lines.get(&vertex).filter(|_| !has_a_site(vertex))?;
         let onward = Vec::from_iter(all.iter().copied().filter(|&own| own != edge && is_built_drop[own]));
         // At a street, a drop that comes from across the road is another site's.
@@ -105,4 +108,15 @@ fn passes(draft: &Draft, vertex: usize, [one, other]: [usize; 2]) -> bool {
     one.abs_diff(other) == 1
         && draft.edges[one.min(other)].ends[1] == vertex
         && draft.edges[one.max(other)].ends[0] == vertex
+}
+
+fn beyond(draft: &Draft, edge: usize, vertex: usize) -> usize {
+    let [from, to] = draft.edges[edge].ends;
+    if from == vertex { to } else { from }
+}
+
+/// Whether the second lies on the way from the first to the third. It may have been moved to what it touches.
+fn is_straight(draft: &Draft, vertices: [usize; 3]) -> bool {
+    let [Some(from), Some(by), Some(to)] = vertices.map(|own| draft.positions[own]) else { return false };
+    Plane::at(by).foot([from, to]).1 <= 2.0 * TOUCH_METRES
 }

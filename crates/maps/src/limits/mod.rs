@@ -43,7 +43,7 @@ pub fn impose(
         Some(_) if has_rings => {
             return Err(ImportError("--max-route cannot yet be combined with `protect`".into()));
         }
-        Some(limit) => routes::impose(draft, limit)?,
+        Some(limit) => routes::impose(draft, limit, &mut stated.allowances)?,
         None if !has_rings => Vec::new(),
         None if draft.legend.iter().any(|entry| entry.gate().is_some()) => {
             return Err(ImportError("an `opening_cost` cannot yet be combined with `protect`".into()));

@@ -32,6 +32,7 @@ pub fn set_aside(draft: &mut Draft, stated: &mut Stated) {
 pub fn lift(draft: &mut Draft, stated: &mut Stated) {
     edits::undo(draft, |entry| matches!(entry, Entry::Exposed(_) | Entry::Severed(_) | Entry::Added(_)));
     remove_notes(draft, &[RULE, EXPOSED, SHARED]);
+    draft.shared.retain(|_, _| stated.is_written);
     let idle = std::mem::take(&mut stated.protected).into_iter().map(|site| (site as usize).wrapping_sub(1));
     draft.protected.extend(idle.filter(|&site| site < draft.positions.len()));
 }
@@ -48,6 +49,12 @@ pub fn exposed(draft: &Draft) -> Vec<u32> {
 pub fn impose(draft: &mut Draft, is_written: bool) -> Result<Vec<String>, ImportError> {
     if let Some(other) = unsupported(draft) {
         return Err(ImportError(format!("`protect` cannot yet be combined with {other}")));
+    }
+    if let Some(&site) = draft.shared.keys().find(|own| draft.demands.contains_key(own)) {
+        return Err(ImportError(format!(
+            "{} marks a shared trench, so it cannot be served",
+            draft.name(site)
+        )));
     }
     let shared_metres = if is_written { 0.0 } else { one_edge_for_each_trench(draft)? };
     let (exposed, side_drops) = bridges(draft)?;
@@ -102,6 +109,7 @@ fn trenches(draft: &Draft) -> Result<Trenches, ImportError> {
         absence: (draft.demands.get(&vertex) != Some(&Demand::Required)).then_some(0),
         is_group: draft.groups.contains(&vertex),
         is_protected: draft.protected.contains(&vertex),
+        trench: None,
     };
     let edges = draft.edges.iter().map(|edge| (edge.ends.map(|end| end as u32), 0)).collect();
     let roots = Vec::from_iter(draft.those(&Demand::Root).map(|root| root as u32));

@@ -21,7 +21,12 @@ const ROUNDING: u32 = 1000;
 const SHORTCUT: u64 = 200_000;
 const AS_BUILT: &str = "Of those, the sites that may keep the longer route of an earlier plan";
 
-pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportError> {
+/// Of the `earlier` allowances it keeps those that are less than the graph gives, and that a route can keep.
+pub fn impose(
+    draft: &mut Draft,
+    limit: Limit,
+    earlier: &mut BTreeMap<u32, u32>,
+) -> Result<Vec<String>, ImportError> {
     if !draft.legend.iter().any(|entry| matches!(entry, Entry::Geographic)) {
         return Err(ImportError(
             "--max-route needs an instance that was imported, since only that has lengths".into(),
@@ -59,6 +64,12 @@ pub fn impose(draft: &mut Draft, limit: Limit) -> Result<Vec<String>, ImportErro
             as_built.push(site);
         }
     }
+    earlier.retain(|&site, &mut old| {
+        let site = (site as usize).wrapping_sub(1);
+        let binds =
+            |own: &&mut u32| old < **own && shortest.to(site).is_some_and(|route| route <= old.into());
+        allowances.get_mut(&site).filter(binds).map(|own| *own = old).is_some()
+    });
     if let Some(longest) = stranded.iter().filter_map(|&site| shortest.to(site)).max() {
         let (kind, remedy) = match limit.too_far {
             Some(_) => ("required sites", "--too-far serve"),

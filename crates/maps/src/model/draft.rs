@@ -47,6 +47,8 @@ pub struct Draft {
     pub legend: Vec<Entry>,
     pub routes: Option<Routes>,
     pub protected: BTreeSet<usize>,
+    /// The junctions that lie in a shared trench, each with its number.
+    pub shared: BTreeMap<usize, u32>,
     pub terms: Terms,
 }
 
@@ -91,6 +93,11 @@ impl Draft {
                 allowances: routes.allowances.iter().map(|&(site, most)| (own(site), most)).collect(),
             }),
             terms: Terms::of(instance),
+            shared: instance
+                .shared_trenches()
+                .iter()
+                .map(|&(junction, trench)| (own(junction), trench))
+                .collect(),
             protected: instance.protected().iter().copied().map(own).collect(),
         };
         draft.untie();

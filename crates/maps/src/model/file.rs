@@ -88,8 +88,12 @@ impl Draft {
             );
         }
         if !self.protected.is_empty() {
-            let sites = Vec::from_iter(&self.protected);
-            add_section(&mut file, "Protection", &sites, |out, &site| writeln!(out, "P {}", site + 1));
+            let shared = self.shared.iter().map(|(junction, trench)| (junction, Some(trench)));
+            let lines = Vec::from_iter(self.protected.iter().map(|site| (site, None)).chain(shared));
+            add_section(&mut file, "Protection", &lines, |out, &(vertex, trench)| match trench {
+                Some(trench) => writeln!(out, "S {} {trench}", vertex + 1),
+                None => writeln!(out, "P {}", vertex + 1),
+            });
         }
         if let Some(Exchanges { capacities, premises, gates, yards }) = self.terms.section(&self.demands) {
             let counts = [('C', capacities), ('W', premises)].into_iter();

@@ -112,7 +112,8 @@ impl<'a> InPieces<'a> {
         let (is_group, is_protected) = (draft.groups.contains(own), draft.protected.contains(own));
         let allowance = draft.routes.as_ref().and_then(|routes| routes.allowances.get(own).copied());
         let gate = draft.terms.gates.get(own).or(draft.terms.yards.get(own)).map(|&gate| gate as u32);
-        (demand.is_some() || is_group || is_protected || allowance.or(gate).is_some())
-            .then_some(pieces::Site { vertex, demand, is_group, is_protected, allowance, gate })
+        let trench = draft.shared.get(own).copied().filter(|_| !draft.protected.is_empty());
+        (demand.is_some() || is_group || is_protected || allowance.or(gate).or(trench).is_some())
+            .then_some(pieces::Site { vertex, demand, is_group, is_protected, allowance, gate, trench })
     }
 }

@@ -27,6 +27,9 @@ pub struct Stated {
     /// The premises that earlier plans connected, and that are no towns to serve now. The capacities are what they leave.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub load: Option<u64>,
+    /// Of sites that are too far, as they were before a drop was forced. That takes the site's other drops out of the graph.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub allowances: BTreeMap<u32, u32>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub live: Vec<Live>,
     /// 0.6 kept no such record, so what comes from one of its files may have lost some of these terms.

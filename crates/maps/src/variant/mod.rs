@@ -157,7 +157,14 @@ impl Change {
         if has_lost_edges && draft.recipe().is_some() && origin::is_forced_or_banned(&draft) {
             return Err(origin::forgotten("all drops of its protected sites"));
         }
-        let stated = limits::lift(&mut draft);
+        let mut stated = limits::lift(&mut draft);
+        // To force a route changes the plan and not the map, so it lets no route be longer.
+        let allowances = draft.routes.iter().flat_map(|routes| &routes.allowances);
+        let is_same_map = !self.changes_terms() && !changes_limit && self.ban.is_empty();
+        if self.per_premise.is_none() {
+            stated.allowances =
+                allowances.filter(|_| is_same_map).map(|(&site, &most)| (site as u32 + 1, most)).collect();
+        }
         // A price leaves the sites that are too far as they are, so that all prices choose among the same plans.
         let old_limit = if self.per_premise.is_some() { None } else { limits::lift_limit(&mut draft)? };
         let mut lineage = Lineage::of(file, instance);

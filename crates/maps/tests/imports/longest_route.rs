@@ -154,3 +154,20 @@ fn a_limit_is_kept_to_the_centimetre() {
         route
     );
 }
+
+#[test]
+fn to_force_the_drop_of_a_site_that_is_too_far_lets_its_route_be_no_longer() {
+    let roads = layer([
+        line(&[[0.0, 0.0], [1e3, 0.0]], json!({"class": "primary"})),
+        line(&[[0.0, 0.0], [500.0, 255.0], [900.0, 100.0]], json!({"class": "residential"})),
+        line(&[[0.0, 0.0], [500.0, 355.0], [900.0, 100.0]], json!({"class": "track"})),
+    ]);
+    let sites = layer([point([0.0, 0.0], json!({"source": 1})), point([1e3, 50.0], json!({}))]);
+    let (tariffs, too_far) = (Some("class,price\nprimary,10\nresidential,5\n*,1\n"), Some(TooFar::Serve));
+    let plan = Town { roads, sites, tariffs, max_route: Some(500.0), too_far, ..Town::default() }.plan();
+    plan.assert_costs(5062.96);
+    let force = |at| json!({"force": [format!("{},{}", degrees(at)[1], degrees(at)[0])]});
+    let forced = plan.what_if(force([950.0, 75.0]));
+    forced.assert_costs(plan.cost);
+    forced.what_if(force([250.0, 127.5])).assert_costs(plan.cost);
+}

@@ -79,6 +79,16 @@ fn a_tunnel_under_a_street_is_a_second_route() {
 }
 
 #[test]
+fn so_it_is_once_it_is_built() {
+    let tunnel = line(&[[0.0, 0.0], [10.0, 3.0], [990.0, 3.0], [1e3, 0.0]], json!({"tunnel": "yes"}));
+    let roads = layer([line(STREET, json!({})), line(BYPASS, json!({})), tunnel]);
+    let town = Town { roads, ..town(&[], [0.0, 0.0], [1010.0, 0.0]) }.all_roads();
+    let first = town.plan();
+    assert!(first.cost < 2020.0);
+    Town { existing: Some(first.geopackage), ..town }.plan().assert_costs(0.0);
+}
+
+#[test]
 fn an_exchanges_drops_share_a_trench_with_one_another_and_with_a_road() {
     let block: &[Metres] = &[[0.0, 0.0], [400.0, 0.0], [400.0, 200.0], [0.0, 200.0], [0.0, 0.0]];
     let plan = town(
@@ -200,26 +210,53 @@ fn rings_that_no_site_has_both_of_may_share_a_trench() {
 
 #[test]
 fn so_they_may_where_a_far_road_joins_them() {
-    let plan = loops(true);
-    known::fails("a-line-gives-way-to-a-ring-that-it-could-pass", "is not 2946.26", || {
-        plan.assert_costs(2946.26)
-    });
+    loops(true).assert_costs(2946.26);
 }
 
 #[test]
-fn two_forced_lines_in_one_trench_are_refused() {
+fn two_forced_lines_in_one_trench_are_one_route_or_are_refused() {
     let sides = [-1.0, 1.0]
         .map(|side| [[100.0, 100.0], [300.0, 1.0], [400.0, 1.0], [600.0, 100.0]].map(|[x, y]| [x, side * y]));
     let ends: [&[Metres]; 2] =
         [&[[100.0, 100.0], [0.0, 0.0], [100.0, -100.0]], &[[600.0, 100.0], [700.0, 0.0], [600.0, -100.0]]];
     let round = [-1.0, 1.0].map(|side| [[100.0, side * 100.0], [350.0, side * 900.0], [600.0, side * 100.0]]);
-    let plan =
-        town(&[&sides[0], &sides[1], ends[0], ends[1], &round[0], &round[1]], [0.0, 0.0], [710.0, 0.0])
-            .plan();
     let places = [-1.0, 1.0]
         .map(|side| degrees([350.0, side]))
         .map(|[longitude, latitude]| format!("{latitude},{longitude}"));
-    assert!(plan.variant(json!({"force": places})).err().unwrap().contains("share a trench"));
+    let plan =
+        town(&[&sides[0], &sides[1], ends[0], ends[1], &round[0], &round[1]], [0.0, 0.0], [710.0, 0.0])
+            .plan();
+    let forced = plan.what_if(json!({"force": places}));
+    assert!(
+        forced.cost > plan.cost && !is_exposed(&forced) && darkened(&forced, [350.0, 0.0], 1.5).is_empty()
+    );
+    let rungs = [100.0, 600.0].map(|x| [[x, -100.0], [x, 100.0]]);
+    let plan =
+        town(&[&sides[0], &sides[1], ends[0], ends[1], &rungs[0], &rungs[1]], [0.0, 0.0], [710.0, 0.0])
+            .plan();
+    assert!(
+        is_exposed(&plan) && plan.variant(json!({"force": places})).err().unwrap().contains("share a trench")
+    );
+}
+
+#[test]
+fn a_spur_passes_through_the_trench_of_anothers_ring() {
+    let bend = |side: f64| {
+        [[100.0, 300.0], [1.0, 170.0], [1.0, 150.0], [100.0, 0.0], [500.0, 0.0]].map(|[x, y]| [side * x, y])
+    };
+    let west = [&[[-500.0, 0.0], [-500.0, 900.0], [-100.0, 900.0]][..], &bend(-1.0)].concat();
+    let east = [&[[500.0, 0.0], [500.0, 300.0]][..], &bend(1.0)].concat();
+    let sites = layer([
+        point([-500.0, 0.0], json!({"source": 1})),
+        point([500.0, 0.0], json!({"source": 1})),
+        point([-75.0, 280.0], json!({})),
+        point([300.0, 310.0], json!({"protect": 1})),
+    ]);
+    let far: &[Metres] = &[[-500.0, 900.0], [0.0, 5e3], [500.0, 300.0]];
+    let costs = [&[&west[..], &east][..], &[&west, &east, far]]
+        .map(|roads| Town { roads: lines(roads), sites: sites.clone(), ..Town::default() }.plan());
+    assert!(costs[1].file.contains("\nS "));
+    costs[1].assert_costs(costs[0].cost);
 }
 
 #[test]

@@ -9,5 +9,5 @@ mod units;
 pub(crate) use loaded::shown_edges;
 pub use loaded::{Loaded, WeakLoaded, fall_back_on_start, gap_ppm};
 pub use registry::run_task;
-pub use settings::JobSettings;
+pub use settings::{JobSettings, may_lack_room};
 pub use units::Units;

@@ -48,6 +48,14 @@ pub struct JobSettings {
     /// Whether release 0.2 could not have read the file. If it could, the offset of the units is that of its `#toll` lines.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_new_kind: bool,
+    /// See [`may_lack_room`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_room: bool,
+}
+
+/// Whether only its capacities could leave it without a plan.
+pub fn may_lack_room(file: &steiner::Instance) -> bool {
+    file.exchanges().is_some_and(|terms| !terms.capacities.is_empty()) && file.is_feasible()
 }
 
 impl JobSettings {
@@ -72,6 +80,7 @@ impl JobSettings {
             assurance,
             units,
             is_new_kind: loaded.problem.is_new_kind(),
+            may_lack_room: loaded.file().is_some_and(|file| may_lack_room(file)),
             rounded_to: loaded.rounded_to(),
             start: loaded.start(),
             notes,

@@ -54,4 +54,11 @@ pub enum RingRow {
         #[serde(with = "items")]
         columns: Vec<u32>,
     },
+    /// If the protected `sink` is served, a route of the core enters the set and avoids a shared trench. Those are counted from 0.
+    Apart {
+        sink: Vertex,
+        #[serde(with = "items")]
+        set: Vec<Vertex>,
+        trench: u32,
+    },
 }

@@ -22,7 +22,8 @@ pub(super) fn condensed(map: &Trenches) -> (Trenches, Vec<Vec<u32>>) {
     let (mut numbers, mut points) = (vec![None; degrees.len()], Vec::new());
     for vertex in vertices.clone().filter(|&vertex| !is_dropped[vertex as usize]) {
         let has_drop = ways(vertex).any(|arc| map.is_drop(arc as usize / 2));
-        if !map.point(vertex).is_idle() || degrees[vertex as usize] > 2 || has_drop {
+        let is_special = !map.point(vertex).is_idle() || map.point(vertex).trench.is_some();
+        if is_special || degrees[vertex as usize] > 2 || has_drop {
             numbers[vertex as usize] = Some(points.len() as Vertex);
             points.push(*map.point(vertex));
         }

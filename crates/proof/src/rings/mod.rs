@@ -7,7 +7,7 @@ mod condense;
 mod model;
 mod rows;
 
-pub use crate::trenches::{Point, Trenches, Walk};
+pub use crate::trenches::{Point, Trenches, Walk, parted};
 pub(crate) use bound::bound_by;
 pub use bound::{bound, receipt};
 pub use model::{Column, Model};

@@ -3,6 +3,7 @@
 use super::model::Model;
 use crate::format::RingRow;
 use crate::rejection::{ensure, rejection};
+use crate::trenches::Point;
 use crate::{Checked, Vertex};
 
 /// The sum of its terms is at least `least`.
@@ -46,7 +47,7 @@ fn written_out(model: &Model, row: &RingRow) -> Checked<(Terms, i64)> {
         RingRow::Held(arc) | RingRow::Used(arc) => {
             ensure!((*arc as usize) < 2 * map.edges().len(), "a row's arc is out of range")
         }
-        RingRow::Core { sink, set } | RingRow::Cut { sink, set } => {
+        RingRow::Core { sink, set } | RingRow::Cut { sink, set } | RingRow::Apart { sink, set, .. } => {
             ensure_set(model, set)?;
             ensure!(set.binary_search(sink).is_ok(), "a cut's sink is outside its set");
         }
@@ -87,6 +88,7 @@ fn written_out(model: &Model, row: &RingRow) -> Checked<(Terms, i64)> {
             let leads_on = |head| head == sink || !map.point(head).is_group;
             (border(model, set, leads_on, (model.left_out(sink), 2)), 2)
         }
+        RingRow::Apart { sink, ref set, trench } => (apart(model, sink, set, trench as usize)?, 1),
         RingRow::Half { ref rows, ref columns } => {
             let (mut terms, mut least) =
                 (Vec::from_iter(columns.iter().map(|&own| (own, -1))), -(columns.len() as i64));
@@ -124,6 +126,22 @@ fn border(model: &Model, set: &[Vertex], fed: impl Fn(Vertex) -> bool, more: (u3
         terms.extend(fed(map.head(arc)).then(|| (model.tree_arc(arc), 2)));
     }
     terms
+}
+
+/// The core's edges into the set that avoid the trench, and the ways in which the sink needs none of those.
+fn apart(model: &Model, sink: Vertex, set: &[Vertex], trench: usize) -> Checked<Terms> {
+    let map = model.map();
+    ensure!(trench < map.shared().len(), "a row's trench is out of range");
+    let (cut_off, &Point { is_group, is_protected, .. }) = (map.cut_off(trench), map.point(sink));
+    let is_cut_off = |vertex| cut_off.binary_search(&vertex).is_ok();
+    ensure!(is_protected && !is_cut_off(sink), "a row's sink needs no way round its trench");
+    let is_outside = |arc: u32| set.binary_search(&map.head(arc)).is_err();
+    let leaving = set.iter().flat_map(|&vertex| map.arcs_from(vertex)).filter(|&&arc| is_outside(arc));
+    let core =
+        leaving.filter(|&&arc| !map.is_cut(trench, arc as usize / 2)).map(|&arc| model.core_edge(arc / 2));
+    let drops = map.arcs_from(sink).iter().filter(|&&arc| is_outside(arc) || is_cut_off(map.head(arc)));
+    let drops = drops.filter(|_| is_group).map(|&arc| model.tree_arc(arc ^ 1));
+    Ok(core.chain(drops).chain([model.left_out(sink)]).map(|column| (column, 1)).collect())
 }
 
 /// Each column once, with the fixed ones moved to the other side.

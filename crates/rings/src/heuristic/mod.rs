@@ -1,6 +1,7 @@
 //! Makes a plan of any guide: it joins the sites by shortest paths, adds ears over the bridges, and drops what is spare.
 
 mod connect;
+mod detours;
 mod ears;
 mod paths;
 mod prune;
@@ -32,6 +33,16 @@ pub fn guided(map: &Trenches, guide: &[f64], stop: Stop) -> Option<Layout> {
     }
     ears::add(map, &mut has, &prices, stop);
     prune::chords(map, &mut has, &prices, stop);
+    detours::add(map, &mut has, &prices, stop);
+    without_dead_ends(map, has)
+}
+
+/// For edges that were chosen as if each were a trench of its own.
+pub fn round_shared_trenches(map: &Trenches, mut has: Vec<bool>) -> Option<Layout> {
+    if !map.shared().is_empty() {
+        prune::branches(map, &mut has);
+        detours::add(map, &mut has, &Vec::from_iter(map.edges().iter().map(|edge| edge.1 as f64)), &|| false);
+    }
     without_dead_ends(map, has)
 }
 

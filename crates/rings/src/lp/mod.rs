@@ -1,5 +1,6 @@
 //! The cut LP. Floating point only suggests its duals: the checker works the bound out from them (rule 6).
 
+mod apart;
 mod cuts;
 mod exact;
 mod flow;

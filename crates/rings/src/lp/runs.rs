@@ -30,6 +30,9 @@ pub fn with_sets(row: &RingRow, change: &impl Fn(&[u32]) -> Vec<u32>) -> RingRow
     match row {
         RingRow::Core { sink, set } => RingRow::Core { sink: *sink, set: change(set) },
         RingRow::Cut { sink, set } => RingRow::Cut { sink: *sink, set: change(set) },
+        RingRow::Apart { sink, set, trench } => {
+            RingRow::Apart { sink: *sink, set: change(set), trench: *trench }
+        }
         RingRow::Half { rows, columns } => RingRow::Half {
             rows: rows.iter().map(|row| with_sets(row, change)).collect(),
             columns: columns.clone(),

@@ -4,7 +4,7 @@ use super::hinterland::Hinterland;
 use super::program::Program;
 use super::row::Row;
 use super::sheet::Lp;
-use super::{cuts, halves};
+use super::{apart, cuts, halves};
 use crate::Stop;
 use crate::tuning::{SHARED_COLUMNS, VIOLATION};
 use proof::format::RingRow;
@@ -18,8 +18,9 @@ impl Lp {
     }
 
     pub(super) fn broken_cuts(&mut self, program: &Program, seed: u64, stop: Stop) -> Vec<Row> {
-        let (found, work) = cuts::violated(&program.model, &self.values, seed, stop);
+        let (mut found, work) = cuts::violated(&program.model, &self.values, seed, stop);
         self.work += work;
+        found.extend(apart::violated(&program.model, &self.values, stop));
         self.passed(program, found)
     }
 

@@ -82,7 +82,7 @@ fn with_demand(own: Point, other: Point) -> Point {
 fn a_tree_that_hangs_on_a_ring_is_not_asked_for_two_routes() {
     // The root's ring, a branch from it, and at its end a window with a second way back.
     let edges = [[0, 1], [1, 2], [2, 0], [2, 3], [3, 4], [4, 5], [5, 6], [6, 0]];
-    let site = |is_protected| Point { absence: None, is_group: false, is_protected };
+    let site = |is_protected| Point { absence: None, is_protected, ..Point::JUNCTION };
     let points = (0..7).map(|vertex| site(vertex < 3)).collect();
     let map = Trenches::new(edges.map(|ends| (ends, 1)).into(), points, &[0]).unwrap();
     let rest = Vec::from_iter((0..8).map(|edge| edge < 6));

@@ -33,6 +33,6 @@ impl Frame {
         for &edge in edges {
             self.rest[*self.origins.get(edge as usize)?] = true;
         }
-        heuristic::without_dead_ends(map, self.rest)
+        heuristic::round_shared_trenches(map, self.rest)
     }
 }

@@ -16,7 +16,7 @@ pub enum Method {
 #[derive(Serialize, Deserialize)]
 pub struct Puzzle {
     edges: Vec<([u32; 2], u64)>,
-    /// Each one's prize, and whether it is a group, and protected.
+    /// Each one's prize, and whether it is a group, and protected. A window knows of no shared trench.
     points: Vec<(Option<u64>, bool, bool)>,
     root: u32,
     /// For each edge, whether the plan has it now.
@@ -42,7 +42,8 @@ impl Puzzle {
         let Self { edges, points, root, start, method } = self;
         let mut vertices = edges.iter().flat_map(|edge| edge.0).chain([root]);
         let is_whole = start.len() == edges.len() && vertices.all(|own| (own as usize) < points.len());
-        let point = |(absence, is_group, is_protected)| Point { absence, is_group, is_protected };
+        let point =
+            |(absence, is_group, is_protected)| Point { absence, is_group, is_protected, trench: None };
         let map = is_whole.then(|| Trenches::new(edges, points.into_iter().map(point).collect(), &[root]));
         let Some(Ok(map)) = map else { return Solved::default() };
         let (found, work) = match method {

@@ -38,8 +38,7 @@ pub fn checked(map: &Map, certificate: &[u8]) -> proof::Checked<Option<u64>> {
 
 #[test]
 fn small_maps_have_the_optimum_of_brute_force() {
-    for seed in seeds(250) {
-        let map = Map::small(seed);
+    for (seed, map) in seeds(250).flat_map(|seed| [(seed, Map::small(seed)), (seed, Map::sharing(seed))]) {
         let ((found, certificate), optimum) = (certified(&map, 1 + seed as usize % 2), map.optimum());
         assert_eq!(found.as_ref().map(|found| found.0), optimum, "seed {seed}");
         assert_eq!(found.and_then(|(_, edges)| map.cost_of(&|edge| edges.contains(&(edge as u32)))), optimum);
@@ -49,8 +48,7 @@ fn small_maps_have_the_optimum_of_brute_force() {
 
 #[test]
 fn the_checker_takes_exactly_the_plans_that_survive_each_cut() {
-    for seed in seeds(60) {
-        let map = Map::small(seed);
+    for (seed, map) in seeds(60).flat_map(|seed| [(seed, Map::small(seed)), (seed, Map::sharing(seed))]) {
         let file = proof::Instance::parse(map.file().as_bytes()).unwrap();
         for set in 0..1u32 << map.edges.len() {
             let edges = Vec::from_iter((0..32).filter(|edge| set >> edge & 1 == 1));
@@ -72,6 +70,38 @@ fn a_lattice_is_proved_alike_on_any_number_of_threads() {
             cost
         });
         assert_eq!(costs[0], costs[1], "seed {seed}");
+    }
+}
+
+/// Each trench has two edges of the best plan so far that are a cut of it, so each binds.
+#[test]
+fn a_lattice_keeps_its_routes_out_of_shared_trenches() {
+    for (seed, share) in seeds(4).zip([1, 4].into_iter().cycle()) {
+        let (mut map, mut costs) = (Map::lattice(5, share, seed), Vec::new());
+        for trench in 0..4 {
+            let (found, certificate) = certified(&map, 1);
+            let (cost, edges) = found.unwrap();
+            let has = |edge: usize| edges.contains(&(edge as u32));
+            assert_eq!(
+                (checked(&map, &certificate), map.cost_of(&has)),
+                (Ok(Some(cost)), Some(cost)),
+                "seed {seed}"
+            );
+            costs.push(cost);
+            let count = map.edges.len();
+            let with = |pair: [u32; 2]| {
+                let mut own = Map { places: map.places.clone(), edges: map.edges.clone() };
+                pair.into_iter().for_each(|edge| own.mark(edge as usize, trench));
+                own.cost_of(&|edge| edge >= count || has(edge)).is_none().then_some(own)
+            };
+            let mut pairs = edges.iter().flat_map(|&one| edges.iter().rev().map(move |&other| [one, other]));
+            let Some(next) = pairs.find_map(|pair| (pair[0] < pair[1]).then(|| with(pair))?) else { break };
+            map = next;
+        }
+        assert!(
+            costs.is_sorted() && (share > 1 || costs[0] < costs[costs.len() - 1]),
+            "seed {seed}: {costs:?}"
+        );
     }
 }
 

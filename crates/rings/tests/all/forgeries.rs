@@ -12,7 +12,8 @@ fn random_row(model: &Model, rng: &mut Pcg64) -> RingRow {
     let (vertices, edges) = (model.map().points().len() as u32, model.map().edges().len() as u32);
     let (sink, arc) = (rng.random_range(0..=vertices), rng.random_range(0..=2 * edges));
     let set = Vec::from_iter((0..vertices).filter(|&own| own == sink || rng.random_bool(0.4)));
-    match rng.random_range(0..10) {
+    match rng.random_range(0..if model.map().shared().is_empty() { 10 } else { 15 }) {
+        10.. => RingRow::Apart { sink, set, trench: rng.random_range(0..3) },
         0 => RingRow::Fed(sink),
         1 => RingRow::Once(sink),
         2 => RingRow::Onward(sink),
@@ -61,8 +62,9 @@ fn climb(model: &Model, rows: &[PassedRow], optimum: u64) -> u64 {
 #[test]
 fn no_prices_on_any_rows_show_more_than_the_optimum() {
     let mut reached = 0;
-    for seed in 0..120 {
-        let (map, mut rng) = (Map::small(seed), Pcg64::seed_from_u64(seed));
+    for seed in 0..240 {
+        let (map, mut rng) =
+            (if seed < 120 { Map::small } else { Map::sharing }(seed), Pcg64::seed_from_u64(seed));
         let Some(optimum) = map.optimum() else { continue };
         let file = proof::Instance::parse(map.file().as_bytes()).unwrap();
         let model = &Model::new(file.rings().unwrap());

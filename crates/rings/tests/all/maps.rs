@@ -12,6 +12,7 @@ pub struct Place {
     pub prize: Option<u64>,
     pub is_group: bool,
     pub is_protected: bool,
+    pub trench: Option<u32>,
 }
 
 pub struct Map {
@@ -33,7 +34,7 @@ impl Map {
                 prize: (kind == 1 && is_rich).then(|| rng.random_range(0..25)),
                 is_group: is_rich && rng.random_bool(0.3),
                 is_protected: rng.random_bool(0.5),
-                is_root: false,
+                ..Place::default()
             },
         };
         let places = Vec::from_iter((0..size).map(&mut place));
@@ -42,6 +43,27 @@ impl Map {
             .map(|_| (rng.random_range(0..size), rng.random_range(0..size), rng.random_range(0..12)));
         let edges = edges.filter(|&(a, b, _)| !(places[a].is_group && places[b].is_group)).collect();
         Self { places, edges }
+    }
+
+    /// A small one, some of whose junctions lie in shared trenches, and so do some edges.
+    pub fn sharing(seed: u64) -> Self {
+        let (mut map, mut rng) = (Self::small(seed), Pcg64::seed_from_u64(!seed));
+        map.edges.truncate(10);
+        for place in
+            map.places.iter_mut().filter(|own| !own.is_root && !own.is_required && own.prize.is_none())
+        {
+            place.trench = rng.random_bool(0.5).then(|| rng.random_range(0..2));
+        }
+        (0..map.edges.len().min(3))
+            .for_each(|_| map.mark(rng.random_range(0..map.edges.len()), rng.random_range(0..3) / 2));
+        map
+    }
+
+    /// Leads the edge through a junction of the trench.
+    pub fn mark(&mut self, edge: usize, trench: u32) {
+        let end = std::mem::replace(&mut self.edges[edge].1, self.places.len());
+        self.edges.push((self.places.len(), end, 0));
+        self.places.push(Place { trench: Some(trench), ..Place::default() });
     }
 
     /// Towns on a lattice with gaps. One in `share` is protected.
@@ -80,6 +102,8 @@ impl Map {
         });
         let groups = lines(&|number, place| place.is_group.then(|| format!("G {number}")));
         let protected = lines(&|number, place| place.is_protected.then(|| format!("P {number}"))).concat();
+        let protected =
+            protected + &lines(&|number, place| Some(format!("S {number} {}", place.trench?))).concat();
         let edges = String::from_iter(
             self.edges.iter().map(|(a, b, cost)| format!("E {} {} {cost}\n", a + 1, b + 1)),
         );
@@ -128,11 +152,18 @@ impl Map {
             // A group stands where its drop ends.
             let drop = own.first().copied().filter(|_| place.is_group);
             let spot = drop.map_or(site, |drop| ends(drop)[0] + ends(drop)[1] - site);
-            let is_fatal = |&cut: &usize| {
-                !self.reached(&|edge| edge != cut && has(edge))[spot]
-                    && self.reached(&|edge| edge != cut)[spot]
+            let is_fatal = |is_cut: &dyn Fn(usize) -> bool| {
+                !self.reached(&|edge| !is_cut(edge) && has(edge))[spot]
+                    && self.reached(&|edge| !is_cut(edge))[spot]
             };
-            if place.is_protected && reached[site] && laid.iter().any(is_fatal) {
+            let is_in =
+                |edge: usize, trench| ends(edge).iter().any(|&end| self.places[end].trench == Some(trench));
+            let mut trenches = self.places.iter().filter_map(|place| place.trench);
+            if place.is_protected
+                && reached[site]
+                && (laid.iter().any(|&cut| is_fatal(&|edge| edge == cut))
+                    || trenches.any(|trench| is_fatal(&|edge| is_in(edge, trench))))
+            {
                 return None;
             }
         }

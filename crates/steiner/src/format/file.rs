@@ -2,7 +2,7 @@
 
 use super::costs::{Costs, Count, Counted, StatedGraph};
 use super::exchanges::ExchangesSection;
-use super::protection::ProtectionSection;
+use super::protection::{Protection, ProtectionSection};
 use super::routes::RoutesSection;
 use super::{Exchanges, Fault, LazyModel, Numbering, ParseError, Routes, Sites};
 use crate::graph::{Graph, Vertex};
@@ -16,8 +16,8 @@ pub struct File {
     pub sites: Arc<Sites>,
     /// The model knows nothing of them.
     pub routes: Option<Routes>,
-    /// Sorted. Nor does it know of these.
-    pub protected: Vec<Vertex>,
+    /// Nor does it know of these.
+    pub protected: Protection,
     /// Nor of these.
     pub exchanges: Option<Exchanges>,
     pub model: LazyModel,
@@ -54,14 +54,14 @@ impl File {
                     fault: Fault::Together("protected sites and a longest route"),
                 });
             }
-            Some(section) => section.finish(&stated, &numbering)?,
-            None => Vec::new(),
+            Some(section) => section.finish(&stated, size.0, &numbering)?,
+            None => Protection::default(),
         };
         let (Counted { graph, sites, model }, costs) = count(&stated)?;
         let exchanges = exchanges.map(|section| {
             let clash = match routes {
                 Some(_) if section.has_capacities() => "capacities and a longest route",
-                None if !protected.is_empty() => "protected sites and an Exchanges section",
+                None if !protected.sites.is_empty() => "protected sites and an Exchanges section",
                 _ => return section.finish(&graph, &sites, &numbering),
             };
             Err(ParseError { line: section.line, fault: Fault::Together(clash) })

@@ -118,7 +118,8 @@ fn problem(
     let number = |vertex: Vertex| u64::from(vertex) + 1;
     let allowances = sites.iter().filter_map(|site| Some((number(site.vertex), site.allowance?)));
     let routes = facts.limit.map(|limit| RoutesSection::of(limit, lengths, allowances));
-    let protection = ProtectionSection::of(those(|site| site.is_protected).map(number));
+    let shared = sites.iter().filter_map(|site| Some((number(site.vertex), site.trench?)));
+    let protection = ProtectionSection::of(those(|site| site.is_protected).map(number), shared);
     let exchanges = ExchangesSection::of(sites.iter().filter_map(|site| Some([site.vertex, site.gate?])));
     drop(sites);
     File::of(stated, routes, protection, exchanges, count)

@@ -38,6 +38,7 @@ pub use file::File;
 pub use limits::{MAX_EDGES, MAX_VERTICES};
 pub use model::{LazyModel, Model};
 pub use numbering::Numbering;
+pub use protection::Protection;
 pub use reading::{parse, parse_lazily};
 pub use routes::Routes;
 pub use sites::{Prize, Sites};

@@ -46,7 +46,7 @@ impl Instance {
         let mut members = self.graph.terminals().to_vec();
         let mut degrees = vec![0u32; self.graph.vertex_count()];
         for &ends in plan {
-            if !sets.join(ends) && self.protected.is_empty() {
+            if !sets.join(ends) && self.protected().is_empty() {
                 let [from, to] = ends.map(|end| self.number_of(end));
                 return Err(WrongAnswer::Cycle { from, to });
             }

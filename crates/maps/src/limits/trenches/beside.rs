@@ -24,6 +24,13 @@ pub struct Overlap {
     pub weight: f64,
 }
 
+impl Overlap {
+    /// Whether the two lie on one another, nearly all the way.
+    pub fn is_exact(&self) -> bool {
+        self.weight >= 0.9 * self.metres / (4.0 * ON_METRES)
+    }
+}
+
 impl std::ops::AddAssign for Overlap {
     fn add_assign(&mut self, other: Self) {
         (self.metres, self.weight) = (self.metres + other.metres, self.weight + other.weight);
@@ -65,6 +72,12 @@ pub fn overlaps(
         // One search finds each pair. In different blocks, a ring gets round each of the two by itself.
         _ if other >= own && !is_sketch(own) || lines[own].block != lines[other].block => None,
         [Kind::Road(one), Kind::Road(two)] if one != two => None,
+        // A plan's cable has the level of its road. It may have had several.
+        [Kind::Dug, _] | [_, Kind::Dug]
+            if lines[own].layer.zip(lines[other].layer).is_some_and(|(a, b)| a != b) =>
+        {
+            Some(ON_METRES)
+        }
         // Links are short, and those that tie a duct to its road all run one way.
         [Kind::Link, _] | [_, Kind::Link] => Some(ON_METRES),
         _ if is_vague[own] || is_vague[other] => Some(NEAR_METRES),

@@ -33,6 +33,8 @@ pub enum Kind {
 pub struct Line {
     pub edge: usize,
     pub kind: Kind,
+    /// Of a road, or of cable that a plan dug in one.
+    pub layer: Option<i8>,
     /// Empty if an end has no place.
     pub course: Vec<Position>,
     pub metres: f64,
@@ -73,14 +75,19 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
     let is_of_roads = draft.recipe().is_some();
     let mut kinds = vec![(!is_of_roads).then_some(Kind::Road(0)); draft.edges.len()];
     // A forced line is ranked at its own price, so that to force a plan's cable changes nothing.
-    let mut stubs = HashMap::default();
+    let (mut stubs, mut layers) = (HashMap::default(), vec![None; kinds.len()]);
     for entry in &draft.legend {
         match entry {
             Entry::Stretch(stretch @ Stretch((first, count), ..)) => {
                 let edges = (first.wrapping_sub(1)..kinds.len()).take(*count);
                 if edges.clone().any(is_on_cycle) {
                     let own = kind(stretch);
-                    edges.for_each(|edge| kinds[edge] = Some(own));
+                    let layer = match own {
+                        Kind::Road(layer) => Some(layer),
+                        Kind::Dug => Some(Level::of(&stretch.3.fields()).layer),
+                        _ => None,
+                    };
+                    edges.for_each(|edge| (kinds[edge], layers[edge]) = (Some(own), layer));
                 }
             }
             Entry::Forced(edge, stub) => {
@@ -117,6 +124,7 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
         Some(Line {
             edge,
             kind,
+            layer: layers[edge],
             course,
             metres,
             price,

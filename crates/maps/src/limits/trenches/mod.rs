@@ -1,6 +1,7 @@
 //! In a file each edge is a trench of its own. This makes that true of roads, ducts, routes and exchanges' drops that lie
 //! side by side. Of two such lines one gives way: it is severed where it would close a ring, and still serves its sites as
-//! a dead end. Or, if they fork from one junction, both leave it by one free edge, a *neck*, and every way through stays.
+//! a dead end. If they fork from one junction, both leave it by one free edge, a *neck*, and every way through stays.
+//! Any others stay open, and the file says that they fail together.
 
 mod beside;
 mod lines;
@@ -32,8 +33,8 @@ pub fn part(draft: &mut Draft, map: &Trenches) -> Result<(f64, Vec<usize>), Impo
     }
     let mut metres = vec![0.0; draft.edges.len()];
     lines.iter().for_each(|line| metres[line.edge] = line.metres);
-    let Sharing { streets, yielded, forced_together, .. } =
-        Sharing::settle(Streets::new(draft, map, metres), &lines, &overlaps);
+    let sharing = Sharing::settle(Streets::new(draft, map, metres), &lines, &overlaps);
+    let (trenches, Sharing { mut streets, yielded, forced_together, .. }) = (sharing.trenches(), sharing);
     if let Some(line) = forced_together {
         let place = |[longitude, latitude]: &[f64; 2]| format!(" near {latitude:.5},{longitude:.5}");
         let place = lines[line].course.first().map(place).unwrap_or_default();
@@ -42,6 +43,9 @@ pub fn part(draft: &mut Draft, map: &Trenches) -> Result<(f64, Vec<usize>), Impo
         )));
     }
     let severed = closing_a_ring(&streets, draft, map, &lines, &yielded);
+    for (edges, trench) in trenches.into_iter().zip(1..) {
+        draft.shared.extend(edges.into_iter().map(|edge| (streets.add_mark(edge), trench)));
+    }
     edits::add_stand_ins(draft, &streets.stand_ins);
     let (own, necks) = streets.ends.split_at(draft.edges.len());
     draft.edges.iter_mut().zip(own).for_each(|(edge, &ends)| edge.ends = ends);

@@ -5,6 +5,7 @@ use super::lines::{Kind, Line};
 use super::streets::{Street, Streets};
 use crate::hashing::{HashMap, HashSet};
 use crate::join::{NEAR_METRES, TOUCH_METRES};
+use std::collections::BTreeSet;
 
 /// A way round a street may be so much longer: across to the line beside it and back, with as much to spare.
 const BYPASS_METRES: f64 = 4.0 * NEAR_METRES;
@@ -17,6 +18,9 @@ pub struct Sharing<'a> {
     pub yielded: Vec<usize>,
     /// One of two forced lines in one trench, if there are such.
     pub forced_together: Option<usize>,
+    /// The pairs of two streets that stay open, and fail together. The dearer street is first.
+    together: Vec<Vec<Pair>>,
+    is_together: HashSet<[usize; 2]>,
     lines: &'a [Line],
     overlaps: &'a [Vec<(usize, Overlap)>],
     /// For each edge.
@@ -36,12 +40,50 @@ impl<'a> Sharing<'a> {
     pub fn settle(streets: Streets, lines: &'a [Line], overlaps: &'a [Vec<(usize, Overlap)>]) -> Self {
         let mut line_of = vec![None; streets.ends.len()];
         lines.iter().enumerate().for_each(|(own, line)| line_of[line.edge] = Some(own));
-        let mut all = Self { streets, yielded: Vec::new(), forced_together: None, lines, overlaps, line_of };
+        let (yielded, forced_together, together, is_together) = Default::default();
+        let mut all =
+            Self { streets, yielded, forced_together, together, is_together, lines, overlaps, line_of };
         all.close_new_ways();
         all.close_copies(|line| !line.is_built());
         all.close_copies(|_| true);
         all.for_each_street(|_| true, Self::part_from_the_others);
+        all.narrow_the_only_ways();
         all
+    }
+
+    /// The edges of each trench that is still shared.
+    pub fn trenches(&self) -> BTreeSet<Vec<usize>> {
+        self.together.iter().flatten().filter_map(|pair| self.trench(pair)).collect()
+    }
+
+    /// The edges of two open lines, and of any other that runs beside both.
+    fn trench(&self, &(one, other, _): &Pair) -> Option<Vec<usize>> {
+        let is_beside = |line: usize| self.overlaps[other].iter().any(|own| own.0 == line);
+        let thirds =
+            self.overlaps[one].iter().map(|own| own.0).filter(|&own| self.is_open(own) && is_beside(own));
+        let mut edges =
+            Vec::from_iter([one, other].into_iter().chain(thirds).map(|own| self.lines[own].edge));
+        edges.sort_unstable();
+        (self.is_open(one) && self.is_open(other)).then_some(edges)
+    }
+
+    fn is_the_only_way(&self, pairs: &[Pair]) -> bool {
+        pairs.iter().filter_map(|pair| self.trench(pair)).any(|edges| self.streets.is_the_only_way(&edges))
+    }
+
+    /// Where a shared trench is the only way to a protected site, one line is left. That is then a bridge, and is exempt.
+    fn narrow_the_only_ways(&mut self) {
+        let mut count = usize::MAX;
+        while std::mem::replace(&mut count, self.yielded.len()) != self.yielded.len() {
+            for pairs in self.together.clone() {
+                if self.is_the_only_way(&pairs)
+                    && !self.give_way(pairs.iter().map(|pair| pair.0))
+                    && !self.give_way(pairs.iter().map(|pair| pair.1))
+                {
+                    self.forced_together = Some(pairs[0].0);
+                }
+            }
+        }
     }
 
     fn line(&self, edge: usize) -> Option<usize> {
@@ -85,7 +127,8 @@ impl<'a> Sharing<'a> {
         !lines.is_empty()
     }
 
-    /// A street that mostly runs beside others which are no dearer, and lead to the same places, is a copy of them.
+    /// A street that mostly lies on others which are no dearer, and lead to the same places, is a copy of them. A surveyed
+    /// duct lies on the road beside it.
     fn close_copies(&mut self, is_wanted: impl Fn(&Line) -> bool) {
         // Streets grow together as the copies between them go.
         let mut count = usize::MAX;
@@ -93,9 +136,13 @@ impl<'a> Sharing<'a> {
             self.for_each_street(&is_wanted, |all, street| {
                 let own = HashSet::from_iter(street.edges.iter().copied());
                 let mut pairs = all.pairs(street);
-                pairs.retain(|&(line, other, _)| {
+                pairs.retain(|&(line, other, overlap)| {
                     let (line, other) = (&all.lines[line], &all.lines[other]);
-                    is_wanted(line) && line.price >= ALIKE * other.price && !own.contains(&other.edge)
+                    let is_one_line = overlap.is_exact() || [line.kind, other.kind].contains(&Kind::Duct);
+                    is_one_line
+                        && is_wanted(line)
+                        && line.price >= ALIKE * other.price
+                        && !own.contains(&other.edge)
                 });
                 // A short piece of a built ring was no copy when that was planned.
                 let is_spared = sum(&pairs).weight < 1.0
@@ -135,7 +182,11 @@ impl<'a> Sharing<'a> {
                 }
                 Kind::Drop => {
                     let is_road = |line: usize| matches!(self.lines[line].kind, Kind::Road(_));
-                    has_rings && at(to).any(is_in_a_road) && !at(to).any(is_road)
+                    // One that stands on its cable needs no drop to a neighbour's.
+                    let is_seated = self.streets.edges_at(from).iter().any(|&edge| self.line(edge).is_none());
+                    has_rings
+                        && (at(to).any(is_in_a_road) || is_seated && has(to, Kind::Dug))
+                        && !at(to).any(is_road)
                 }
                 _ => false,
             }
@@ -208,26 +259,15 @@ impl<'a> Sharing<'a> {
             pairs.iter_mut().for_each(|pair| (pair.0, pair.1) = (pair.1, pair.0));
         }
         let lines = [0, 1].map(|side| Vec::from_iter(pairs.iter().map(|pair| [pair.0, pair.1][side])));
-        let is_any =
-            |side: usize, is_it: fn(&Line) -> bool| lines[side].iter().any(|&line| is_it(&self.lines[line]));
-        let may_yield = [true, !is_any(1, Line::is_built) || is_any(0, Line::is_built)];
-        let are_drops = [0, 1].map(|side| is_any(side, |line| line.kind == Kind::Drop));
+        let are_drops = lines.iter().all(|all| all.iter().any(|&line| self.lines[line].kind == Kind::Drop));
         let mut fork = self.fork(&both, &lines);
         // An exchange's only two drops would both be dug, for nothing.
-        fork.take_if(|(own, _)| are_drops == [true; 2] && self.streets.edges_at(own[0].ends()[0]).len() == 2);
-        if fork.as_ref().is_none_or(|(_, taps)| taps.iter().any(|own| !own.is_empty())) {
-            for side in (0..2).filter(|&side| may_yield[side]) {
-                if self.streets.has_bypass(&both[side], BYPASS_METRES)
-                    && self.give_way(lines[side].iter().copied())
-                {
-                    return;
-                }
-            }
-        }
+        fork.take_if(|(own, _)| are_drops && self.streets.edges_at(own[0].ends()[0]).len() == 2);
+        // A site beside the shared stretch may yet have two routes.
+        fork.take_if(|(_, taps)| taps.iter().any(|own| !own.is_empty()) && !self.is_the_only_way(&pairs));
         let Some((both, taps)) = fork else {
-            if !self.give_way(lines[0].iter().copied()) && !self.give_way(lines[1].iter().copied()) {
-                self.forced_together = Some(lines[0][0]);
-            }
+            pairs.retain(|&(one, other, _)| self.is_together.insert([one.min(other), one.max(other)]));
+            self.together.push(pairs);
             return;
         };
         let vertex = both[0].ends()[0];

@@ -3,7 +3,7 @@
 use crate::hashing::HashSet;
 use crate::model::draft::Draft;
 use crate::read::site::Demand;
-use proof::rings::Trenches;
+use proof::rings::{Trenches, parted};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -155,6 +155,24 @@ impl Streets {
             }
         }
         false
+    }
+
+    /// Whether a protected site would lose all exchanges with these open edges.
+    pub fn is_the_only_way(&self, edges: &[usize]) -> bool {
+        let next = |vertex: u32| {
+            let others = self.edges[vertex as usize].iter().filter(|edge| !edges.contains(edge));
+            others.map(move |&edge| self.beyond(edge, vertex as usize) as u32)
+        };
+        let ends = edges.iter().flat_map(|&edge| self.ends[edge]).map(|end| end as u32);
+        parted(ends, next, |own| self.is_root[own as usize]).into_iter().any(|own| self.is_tap[own as usize])
+    }
+
+    /// Ends the edge at a stand-in, which a free edge joins to its old end. Returns the stand-in. It is for when all is settled.
+    pub fn add_mark(&mut self, edge: usize) -> usize {
+        let (old, new) = (self.ends[edge][1], self.stand_in(self.ends[edge][1]));
+        self.ends[edge][1] = new;
+        self.ends.push([old, new]);
+        new
     }
 
     /// A new vertex that stands for this one.

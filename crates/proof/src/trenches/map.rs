@@ -7,7 +7,7 @@ use crate::sites::Sites;
 use crate::units::Ends;
 use crate::{Checked, Cost, MAX_COST, Vertex};
 use receipt::hash;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy)]
 pub struct Point {
@@ -15,10 +15,12 @@ pub struct Point {
     pub absence: Option<Cost>,
     pub is_group: bool,
     pub is_protected: bool,
+    /// Of a junction: the number of a [shared trench](super::shared) that it lies in.
+    pub trench: Option<u32>,
 }
 
 impl Point {
-    pub const JUNCTION: Self = Self { absence: Some(0), is_group: false, is_protected: false };
+    pub const JUNCTION: Self = Self { absence: Some(0), is_group: false, is_protected: false, trench: None };
 
     /// Whether a plan gains nothing by serving it.
     pub fn is_idle(&self) -> bool {
@@ -35,6 +37,8 @@ pub struct Trenches {
     arcs: Vec<u32>,
     /// For each arc, how many routes it counts as: 1, but 2 across a bridge of the whole map, and 0 back over it.
     strengths: Vec<u8>,
+    /// The junctions of each shared trench that the root leads to, in the order of their numbers.
+    shared: Vec<Vec<Vertex>>,
     fingerprint: u64,
 }
 
@@ -65,12 +69,19 @@ impl Trenches {
         edges: Vec<(Ends, Cost)>,
         sites: &Sites,
         protected: &BTreeSet<Vertex>,
+        shared: &[(Vertex, u32)],
     ) -> Checked<Self> {
         let mut points = vec![Point::JUNCTION; sites.vertex_count];
         sites.prizes.iter().for_each(|(&site, &prize)| points[site as usize].absence = Some(prize));
         sites.required.iter().for_each(|&site| points[site as usize].absence = None);
         sites.groups.iter().for_each(|&site| points[site as usize].is_group = true);
         protected.iter().for_each(|&site| points[site as usize].is_protected = true);
+        for &(junction, trench) in shared {
+            let is_site = sites.required.contains(&junction) || sites.prizes.contains_key(&junction);
+            let point = &mut points[junction as usize];
+            let is_new = point.trench.replace(trench).is_none();
+            ensure!(is_new && !is_site && !point.is_group, "a vertex is no junction of one shared trench");
+        }
         Self::new(edges, points, &Vec::from_iter(sites.roots.iter().copied()))
     }
 
@@ -83,10 +94,12 @@ impl Trenches {
         let ends = edges.iter_mut().flat_map(|(ends, _)| ends);
         ends.filter(|end| roots.binary_search(end).is_ok()).for_each(|end| *end = root);
         roots.iter().for_each(|&other| points[other as usize] = Point::JUNCTION);
-        points[root as usize] = Point { absence: None, is_group: false, is_protected: true };
+        points[root as usize] = Point { absence: None, is_protected: true, ..Point::JUNCTION };
         let of_edges = edges.iter().flat_map(|&([a, b], cost)| [u64::from(a) << 32 | u64::from(b), cost]);
         let of_points = points.iter().flat_map(|own| {
-            [own.absence.unwrap_or(u64::MAX), u64::from(own.is_group) << 1 | u64::from(own.is_protected)]
+            let trench = own.trench.map_or(0, |number| u64::from(number) + 1);
+            let role = trench << 2 | u64::from(own.is_group) << 1 | u64::from(own.is_protected);
+            [own.absence.unwrap_or(u64::MAX), role]
         });
         let fingerprint = of_edges.chain(of_points).fold(hash(edges.len() as u64, root.into()), hash);
         let tail = |arc: u32| edges[arc as usize / 2].0[arc as usize % 2];
@@ -95,14 +108,18 @@ impl Trenches {
         let begin = |vertex| arcs.partition_point(|&arc| tail(arc) < vertex) as u32;
         let (first, strengths) =
             ((0..=points.len() as Vertex).map(begin).collect(), vec![1; 2 * edges.len()]);
-        let mut map = Self { edges, points, root, first, arcs, strengths, fingerprint };
+        let mut map = Self { edges, points, root, first, arcs, strengths, shared: Vec::new(), fingerprint };
         let walk = map.walk([root], |edge| !map.is_drop(edge));
         for arc in
             walk.order.iter().filter(|&&own| walk.is_bridged(own)).flat_map(|&own| walk.by[own as usize])
         {
             (map.strengths[arc as usize], map.strengths[arc as usize ^ 1]) = (2, 0);
         }
-        Ok(map)
+        let mut shared = BTreeMap::<_, Vec<_>>::new();
+        for (vertex, point) in (0..).zip(&map.points).filter(|own| walk.has_reached(own.0)) {
+            point.trench.into_iter().for_each(|trench| shared.entry(trench).or_default().push(vertex));
+        }
+        Ok(Self { shared: shared.into_values().collect(), ..map })
     }
 
     pub fn edges(&self) -> &[(Ends, Cost)] {
@@ -120,6 +137,11 @@ impl Trenches {
     /// Whether any site that is worth serving needs only one route.
     pub fn has_trees(&self) -> bool {
         self.points.iter().any(|point| !point.is_protected && point.absence != Some(0))
+    }
+
+    /// The junctions of each shared trench, in rising order.
+    pub fn shared(&self) -> &[Vec<Vertex>] {
+        &self.shared
     }
 
     pub fn fingerprint(&self) -> u64 {
@@ -224,6 +246,14 @@ impl Trenches {
             return Err(rejection!(
                 "vertex {} is protected, but one cut would part it from the rest",
                 number(site)
+            ));
+        }
+        if let Some(own) =
+            (0..self.shared.len()).find_map(|own| self.darkened(own, |edge| has_edge[edge]).pop())
+        {
+            return Err(rejection!(
+                "one shared trench would part a protected site at vertex {} from the rest",
+                number(own)
             ));
         }
         for (vertex, point) in (0..).zip(&self.points) {
