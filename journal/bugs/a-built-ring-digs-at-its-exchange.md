@@ -16,6 +16,7 @@ Class 1. Fixed.
 
 **Considered.** To withhold an exchange's drops to built cable mends only the first row's commonest form. To let built rings overlap twice as much was built for the bridge's case, on a wrong guess at its cause, and was taken out. A free twin for each such bridge would let a plan pass it twice. To judge the map without the cable needs each built edge to be the twin of a road's, and rests on the same ties.
 
-**Test.** `a_ring_that_is_built_needs_no_second_drop_to_its_exchange`, `two_built_drops_from_one_corner_of_an_exchange_are_two_routes` and `a_new_road_or_a_new_exchange_still_gives_a_built_site_its_second_route`, in `maps`. FRESH
+**Test.** `a_ring_that_is_built_needs_no_second_drop_to_its_exchange`, `two_built_drops_from_one_corner_of_an_exchange_are_two_routes` and `a_new_road_or_a_new_exchange_still_gives_a_built_site_its_second_route`, in `maps`.
+Of 700 cuts that were given back, one still digs.
 
 **Cost.** A site that was built `exposed` stays so if its only new way takes a link, an old exchange's new drop, or a street that has two lines. It takes the plan's sites, and not its cables alone.
