@@ -9,11 +9,14 @@ use std::io::{self, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Deref;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, fchown};
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::RecvTimeoutError;
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 const BUFFER_BYTES: usize = 1 << 18;
+const BETWEEN_SYNCS: Duration = Duration::from_millis(500);
 
 /// A file's device, inode and length, and the second and nanosecond of its last change.
 type State = (u64, u64, u64, i64, i64);
@@ -121,7 +124,7 @@ pub fn ensure_closed(path: &Path) -> Result<()> {
 
 pub fn write(path: &Destination, fill: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> Result<()> {
     let output = Output::create(path)?;
-    buffered(output.file(), |out| fill(out)).with_context(|| path.display().to_string())?;
+    output.fill(|out| fill(out)).with_context(|| path.display().to_string())?;
     output.finish()
 }
 
@@ -137,7 +140,7 @@ pub fn write_seeking(
             spool.rewind()?;
             io::copy(&mut spool, &mut &*stream).map(drop)
         }),
-        _ => buffered(output.file(), fill),
+        _ => output.fill(fill),
     };
     written.with_context(|| path.display().to_string())?;
     output.finish()
@@ -172,6 +175,25 @@ impl Output {
             Way::Replace(draft) => draft.file(),
             Way::Spool(file) | Way::Stream(file) => file,
         }
+    }
+
+    /// A large file goes to the disk while it is made, so the last sync has little left to do.
+    fn fill(&self, fill: impl FnOnce(&mut BufWriter<&File>) -> io::Result<()>) -> io::Result<()> {
+        let Way::Replace(draft) = &self.way else { return buffered(self.file(), fill) };
+        let (writing, ended) = std::sync::mpsc::channel::<()>();
+        std::thread::scope(|scope| {
+            let sync = move || {
+                while ended.recv_timeout(BETWEEN_SYNCS) == Err(RecvTimeoutError::Timeout) {
+                    draft.file().sync_data()?;
+                }
+                Ok(())
+            };
+            let syncer = std::thread::Builder::new().spawn_scoped(scope, sync);
+            let written = buffered(draft.file(), fill);
+            drop(writing);
+            // The system reports a failed write only once.
+            written.and(syncer.map_or(Ok(()), |own| own.join().unwrap_or_else(|panic| resume_unwind(panic))))
+        })
     }
 
     pub fn finish(mut self) -> Result<()> {

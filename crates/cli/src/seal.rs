@@ -10,6 +10,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 const ATTRIBUTE: &str = "user.gridwise.seal";
+/// BLAKE3 is fastest on blocks that begin at a multiple of their length.
+const BLOCK_BYTES: usize = 1 << 18;
 /// Then the older half of the list goes. That leaves 16,000 outputs.
 const MOST_BYTES_OF_LIST: usize = 1 << 20;
 
@@ -50,10 +52,12 @@ pub struct Seal(String);
 impl Seal {
     pub fn of(kind: Kind, mut file: &File) -> io::Result<Self> {
         file.rewind()?;
-        let hash = blake3::Hasher::new()
-            .update_reader(kind.noun().as_bytes().chain(&b"\n"[..]).chain(file))?
-            .finalize();
-        Ok(Self(format!("{}\n", &hash.to_hex()[..31])))
+        let (mut hasher, mut block) = (blake3::Hasher::new(), format!("{}\n", kind.noun()).into_bytes());
+        while file.take((BLOCK_BYTES - block.len()) as u64).read_to_end(&mut block)? + block.len() > 0 {
+            hasher.update(&block);
+            block.clear();
+        }
+        Ok(Self(format!("{}\n", &hasher.finalize().to_hex()[..31])))
     }
 
     /// If it can be kept nowhere, the next output of that name is refused, and nothing is lost.

@@ -91,9 +91,9 @@ pub fn unbroken(polyline: &[Position]) -> Vec<Position> {
 
 /// The corners of a box round a few places.
 pub fn bounds<const N: usize>(places: [Position; N]) -> [Position; 2] {
-    let places = places.map(|at| beside(places[0], at));
-    [f64::min, f64::max]
-        .map(|pick| [0, 1].map(|axis| places.iter().map(|at| at[axis]).fold(places[0][axis], pick)))
+    places.iter().map(|&at| beside(places[0], at)).fold([places[0]; 2], |[low, high], [x, y]| {
+        [[low[0].min(x), low[1].min(y)], [high[0].max(x), high[1].max(y)]]
+    })
 }
 
 /// As GeoJSON has it, a segment is straight in longitude and latitude.
@@ -147,6 +147,20 @@ impl Plane {
         let line = geo::Line::new(self.flat(segment[0]), self.flat(segment[1]));
         let share = line.line_locate_point(&geo::Point::new(0.0, 0.0)).unwrap_or(0.0);
         (share, self.metres(between(segment, share)))
+    }
+
+    /// No more than the square of that distance, in a fifth of the time.
+    #[inline]
+    pub fn least_square(&self, segment: [Position; 2]) -> f64 {
+        let [from, to] = segment.map(|end| [end[0] - self.centre[0], end[1] - self.centre[1]]);
+        if from[0].abs() > 90.0 || to[0].abs() > 90.0 {
+            return 0.0;
+        }
+        let [across, up] = self.metres_per_degree;
+        let ([x, y], [dx, dy]) =
+            ([from[0] * across, from[1] * up], [(to[0] - from[0]) * across, (to[1] - from[1]) * up]);
+        let share = (-(x * dx + y * dy) / (dx * dx + dy * dy + f64::MIN_POSITIVE)).clamp(0.0, 1.0);
+        0.999 * ((x + share * dx).powi(2) + (y + share * dy).powi(2)) - 1e-3
     }
 
     /// The shares of a segment where its line enters and leaves a circle, if the segment itself comes that near.

@@ -13,7 +13,9 @@ pub struct Legend {
 
 impl Legend {
     pub fn lines(&self) -> impl Iterator<Item = (u32, &[u8])> {
-        self.numbers.iter().copied().zip(self.text.split_inclusive(|&byte| byte == b'\n'))
+        let mut rest = &self.text[..];
+        let next = move || rest.split_off(..memchr::memchr(b'\n', rest).map_or(rest.len(), |end| end + 1));
+        self.numbers.iter().copied().zip(std::iter::from_fn(next).take_while(|line| !line.is_empty()))
     }
 
     pub(crate) fn pack(&self) -> Result<Vec<u8>> {

@@ -31,8 +31,7 @@ pub fn find(joined: &Joined) -> Crossings {
     let glance = |own: &(_, _, _)| index.glance_within(own.0).keeping(|&other| across(own, other).is_some());
     let (mut crossings, mut seen) = (Crossings::default(), HashSet::default());
     for (own @ &(_, line, _), glance) in segments.iter().zip(in_order(&segments, glance)) {
-        let Ok(mut near) = index.finish(glance) else { return crossings };
-        near.sort_unstable();
+        let Ok(near) = index.finish(glance) else { return crossings };
         let all = near.into_iter().filter_map(|other| across(own, other));
         // A line that passes through another's vertex meets two of its segments.
         for (other, at) in all.filter(|&(other, at)| seen.insert((line, other, at.map(f64::to_bits)))) {

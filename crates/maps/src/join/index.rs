@@ -1,10 +1,10 @@
 //! An R-tree with a limit on its work. Long lines have large boxes, so a hostile file could make every search
 //! visit every segment.
 
+use super::tree::{Sides, Tree, sides};
 use crate::ImportError;
 use crate::earth::{self, Position};
-use rstar::primitives::{GeomWithData, Rectangle};
-use rstar::{AABB, Envelope, ParentNode, RTree, RTreeNode, RTreeObject};
+use smallvec::SmallVec;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -13,9 +13,6 @@ const FREE_VISITS: usize = 30_000_000;
 /// On average. Real roads need far fewer.
 const VISITS_PER_SEARCH: usize = 500;
 
-/// A large index is halved so many times, into trees that are built side by side.
-const MOST_HALVINGS: usize = 4;
-const LEAST_ENTRIES_TO_HALVE: usize = 50_000;
 const ACCOUNTS: usize = 64;
 
 /// So much overlaps around here that joining it would take more than linear time or memory.
@@ -40,11 +37,11 @@ impl From<Crowded> for ImportError {
     }
 }
 
-type Entry<T> = GeomWithData<Rectangle<Position>, T>;
-
+/// It lists what it finds in the order in which it was given.
 pub struct Index<T> {
-    trees: Vec<RTree<Entry<T>>>,
-    bounds: AABB<Position>,
+    tree: Tree<T>,
+    /// `None` if it is empty.
+    bounds: Option<Sides>,
     /// By thread. With one for all, they would take turns at its cache line.
     accounts: Vec<SparedVisits>,
     visits_per_search: usize,
@@ -61,22 +58,14 @@ pub(super) struct Glance<T> {
     outcome: Option<(Vec<T>, usize)>,
 }
 
-struct Search<T> {
-    found: Vec<T>,
-    visits: usize,
-    most_visits: usize,
-}
-
-impl<T: Copy + Send> Index<T> {
+impl<T: Copy + Send + Sync> Index<T> {
     /// Each leads the short way round, so its box may pass the date line.
     pub fn new(segments: impl Iterator<Item = ([Position; 2], T)>) -> Self {
-        let entry = |([from, to], item): ([Position; 2], T)| {
-            Entry::new(Rectangle::from_corners(from, earth::beside(from, to)), item)
-        };
-        let trees = plant(segments.map(entry).collect(), 0);
+        let entry = |([from, to], item): ([Position; 2], T)| (sides([from, earth::beside(from, to)]), item);
+        let tree = Tree::new(&Vec::from_iter(segments.map(entry)));
         Self {
-            bounds: trees.iter().fold(AABB::new_empty(), |all, tree| all.merged(&tree.root().envelope())),
-            trees,
+            bounds: tree.bounds(),
+            tree,
             accounts: (0..ACCOUNTS).map(|_| SparedVisits::default()).collect(),
             visits_per_search: VISITS_PER_SEARCH,
         }
@@ -92,13 +81,29 @@ impl<T: Copy + Send> Index<T> {
         self.along([centre; 2], metres)
     }
 
+    /// The same in any order, with no list.
+    pub fn each_around(
+        &self,
+        centre: Position,
+        metres: f64,
+        mut found: impl FnMut(&T),
+    ) -> Result<(), Crowded> {
+        let corners = widened([centre; 2], metres);
+        let visits = self.visit(corners, usize::MAX, |own| found(&own.1));
+        self.pay(visits).then_some(()).ok_or(Crowded(corners[0]))
+    }
+
     /// The same, from a segment.
     pub fn along(&self, segment: [Position; 2], metres: f64) -> Result<Vec<T>, Crowded> {
         self.finish(Glance { corners: widened(segment, metres), outcome: None })
     }
 
     /// Everything whose box meets the box with these corners.
+    #[inline]
     pub fn within(&self, corners: [Position; 2]) -> Result<Vec<T>, Crowded> {
+        if self.bounds.is_none() {
+            return Ok(Vec::new());
+        }
         self.finish(Glance { corners: earth::bounds(corners), outcome: None })
     }
 
@@ -126,16 +131,28 @@ impl<T: Copy + Send> Index<T> {
     }
 
     /// Also returns its visits.
-    fn search(&self, [low, high]: [Position; 2], most_visits: usize) -> (Vec<T>, usize) {
-        let mut search = Search { found: Vec::new(), visits: 0, most_visits };
+    fn search(&self, corners: [Position; 2], most_visits: usize) -> (Vec<T>, usize) {
+        let mut found = SmallVec::<[_; 16]>::new();
+        let visits = self.visit(corners, most_visits, |&own| found.push(own));
+        found.sort_unstable_by_key(|own| own.0);
+        (found.iter().map(|own| own.1).collect(), visits)
+    }
+
+    /// Returns its visits.
+    fn visit(
+        &self,
+        [low, high]: [Position; 2],
+        most_visits: usize,
+        mut found: impl FnMut(&(u32, T)),
+    ) -> usize {
+        let mut visits = 0;
         let mut look = |west: f64, east: f64| {
-            if east < self.bounds.lower()[0] || west > self.bounds.upper()[0] {
-                return;
-            }
-            let area = AABB::from_corners([west, low[1]], [east, high[1]]);
-            for tree in self.trees.iter().filter(|tree| meet(&area, &tree.root().envelope())) {
-                search.visits += 1;
-                search.descend(tree.root(), &area);
+            if self.bounds.is_some_and(|own| own[0] <= east && west <= own[2]) {
+                self.tree.search(
+                    &sides([[west, low[1]], [east, high[1]]]),
+                    (&mut visits, most_visits),
+                    &mut found,
+                );
             }
         };
         // Near a pole a search goes all the way round, and would find things twice.
@@ -143,7 +160,7 @@ impl<T: Copy + Send> Index<T> {
             true => look(-360.0, 360.0),
             false => [0.0, -360.0, 360.0].into_iter().for_each(|turn| look(low[0] + turn, high[0] + turn)),
         }
-        (search.found, search.visits)
+        visits
     }
 
     /// Whether the searches so far, with one of so many visits, are within the limit.
@@ -174,44 +191,8 @@ fn widened([from, to]: [Position; 2], metres: f64) -> [Position; 2] {
     [[west - across, south - up], [east + across, north + up]]
 }
 
-fn plant<T: Send>(mut entries: Vec<Entry<T>>, halvings: usize) -> Vec<RTree<Entry<T>>> {
-    if halvings == MOST_HALVINGS || entries.len() < LEAST_ENTRIES_TO_HALVE {
-        return vec![RTree::bulk_load(entries)];
-    }
-    let (middle, along) = (entries.len() / 2, |entry: &Entry<T>| entry.geom().lower()[halvings % 2]);
-    entries.select_nth_unstable_by(middle, |one, other| along(one).total_cmp(&along(other)));
-    let others = entries.split_off(middle);
-    entries.shrink_to_fit();
-    let (mut trees, more) = rayon::join(|| plant(entries, halvings + 1), || plant(others, halvings + 1));
-    trees.extend(more);
-    trees
-}
-
-#[inline]
-fn meet(one: &AABB<Position>, other: &AABB<Position>) -> bool {
-    let overlap =
-        |axis: usize| (one.lower()[axis] <= other.upper()[axis]) & (other.lower()[axis] <= one.upper()[axis]);
-    overlap(0) & overlap(1)
-}
-
-impl<T: Copy> Search<T> {
-    /// The library's iterator keeps a stack, and takes twice as long. This is its order.
-    fn descend(&mut self, parent: &ParentNode<Entry<T>>, area: &AABB<Position>) {
-        self.visits += parent.children().len();
-        for child in parent.children().iter().rev() {
-            match child {
-                RTreeNode::Leaf(entry) if meet(area, &entry.envelope()) => self.found.push(entry.data),
-                RTreeNode::Parent(own) if meet(area, &own.envelope()) && self.visits <= self.most_visits => {
-                    self.descend(own, area)
-                }
-                _ => {}
-            }
-        }
-    }
-}
-
 #[test]
-fn an_index_of_several_trees_finds_what_a_scan_does() {
+fn an_index_of_any_size_finds_what_a_scan_does() {
     use rand::{Rng, SeedableRng};
     let dice = &mut rand_pcg::Pcg64Mcg::seed_from_u64(1);
     // Astride the date line, and on a grid, so that many boxes only touch.
@@ -220,16 +201,17 @@ fn an_index_of_several_trees_finds_what_a_scan_does() {
             [1024, 1024, 16, 16].map(|steps| f64::from(dice.random_range(0..steps)) / 512.0);
         [[179.0 + x, y], [179.0 + x + width, y + height]]
     };
-    let boxes = Vec::from_iter((0..3 * LEAST_ENTRIES_TO_HALVE).map(|_| corners()));
-    let index = Index::new(boxes.iter().map(|own| own.map(earth::wrapped)).zip(0..));
-    assert_eq!(index.trees.len(), 4);
-    for _ in 0..300 {
-        let [low, high] = corners();
-        let meets = |&own: &usize| {
-            (0..2).all(|axis| boxes[own][0][axis] <= high[axis] && low[axis] <= boxes[own][1][axis])
-        };
-        let mut found = index.within([low, high].map(earth::wrapped)).unwrap();
-        found.sort_unstable();
-        assert_eq!(found, Vec::from_iter((0..boxes.len()).filter(meets)));
+    for count in [0, 1, 8, 9, 64, 65, 513, 40_000] {
+        let boxes = Vec::from_iter((0..count).map(|_| corners()));
+        let index = Index::new(boxes.iter().map(|own| own.map(earth::wrapped)).zip(0..));
+        for round in 0..300 {
+            let [low, high] = boxes.get(round).copied().unwrap_or_else(&mut corners);
+            let meets = |&own: &usize| {
+                (0..2).all(|axis| boxes[own][0][axis] <= high[axis] && low[axis] <= boxes[own][1][axis])
+            };
+            let found = index.within([low, high].map(earth::wrapped)).unwrap();
+            assert_eq!(found, Vec::from_iter((0..count).filter(meets)));
+        }
+        assert_eq!(index.around([0.0; 2], f64::INFINITY).unwrap(), Vec::from_iter(0..count));
     }
 }

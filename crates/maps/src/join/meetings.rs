@@ -234,15 +234,8 @@ impl Meetings {
     }
 
     /// Joins a place to each line that it lies on. Returns the nearest line that it just misses.
-    fn touch(
-        &mut self,
-        place: Place,
-        lines: &[Line],
-        mut near: Vec<Segment>,
-    ) -> Result<Option<Foot>, Crowded> {
+    fn touch(&mut self, place: Place, lines: &[Line], near: Vec<Segment>) -> Result<Option<Foot>, Crowded> {
         let (mut own, mut neighbours, mut feet) = (HashMap::default(), HashSet::default(), Vec::new());
-        // Ties must not fall by the index's order, which any other line may change.
-        near.sort_unstable();
         for segment in near {
             match self.vertices(segment) {
                 [this, other] | [other, this] if this.place == place => {
@@ -343,7 +336,6 @@ impl Meetings {
         near.retain(|own| {
             lines[own.0].passes.as_ref().is_none_or(|all| !all.contains(&self.point_at[place]))
         });
-        near.sort_unstable();
         let mut feet = Vec::from_iter(near.into_iter().map(|segment| self.foot(place, segment)));
         feet.sort_by(|one, other| one.metres.total_cmp(&other.metres));
         let first = feet.iter().find(|foot| may_be_built || !self.is_built[foot.line]);

@@ -15,6 +15,7 @@ mod index;
 mod joined;
 mod meetings;
 mod pieces;
+mod tree;
 
 pub use index::{Crowded, Index};
 pub use joined::{Gap, Joined, Line, NEAR_METRES, Piece, TOUCH_METRES};

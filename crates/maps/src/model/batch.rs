@@ -106,7 +106,7 @@ impl<'b, 'a> Batch<'b, 'a> {
     }
 
     fn units(&self, amount: f64) -> u64 {
-        (amount * 10f64.powi(self.given.sites.scale.places as i32)).round() as u64
+        (amount * self.given.straights.units).round() as u64
     }
 
     /// For the edges from `first` on.

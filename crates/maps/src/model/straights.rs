@@ -23,7 +23,7 @@ pub struct Straights<'a> {
     ground: &'a Ground,
     pub reach: Option<f64>,
     /// Of cost, in one of the currency.
-    units: f64,
+    pub units: f64,
     /// Those that are served by cable within reach.
     sites: Index<(usize, Position)>,
 }

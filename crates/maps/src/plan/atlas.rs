@@ -128,7 +128,7 @@ impl Atlas {
     /// For a vertex that nothing else names.
     pub(super) fn name_of(&self, vertex: u32) -> String {
         let number = self.numbers.as_ref().map_or(vertex, |all| all[vertex as usize - 1] + 1);
-        format!("#{}{number}", "0".repeat(self.zeros))
+        ["#", &"0".repeat(self.zeros), itoa::Buffer::new().format(number)].concat()
     }
 
     pub fn is_geographic(&self) -> bool {

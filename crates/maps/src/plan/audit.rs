@@ -2,6 +2,7 @@
 //! calls nothing else rounding.
 
 use super::atlas::{Atlas, Laid};
+use super::feed::Feed;
 use crate::amounts::float;
 use crate::earth;
 use crate::model::legend::Stretch;
@@ -19,16 +20,22 @@ impl<'a> Audit<'a> {
         Self { atlas, skews: vec![OnceLock::new(); atlas.stretches.len()] }
     }
 
-    /// What priced these edges of one kind, for which today's rules give `quote`.
-    pub fn borne_out<'b>(&self, quote: Quote, laid: impl Iterator<Item = &'b Laid> + Clone) -> Quote {
+    /// What priced these of the edges, which are of one kind and for which today's rules give `quote`.
+    pub fn borne_out(&self, quote: Quote, feed: &Feed, laid: impl Iterator<Item = usize> + Clone) -> Quote {
         let Self { atlas, skews } = self;
         let explaining = |skew: &dyn Fn(usize) -> f64| {
             let (mut rates, mut last) = (Rates::ANY, None);
-            for Laid { edge, ends, cost, .. } in laid.clone() {
+            for (Laid { edge, ends, cost, .. }, metres) in
+                laid.clone().map(|own| (&feed.laid[own], feed.metres[own]))
+            {
                 let Some(place) = atlas.place_of_stretch(*edge) else { continue };
                 last = Some(&atlas.stretches[place]);
-                rates =
-                    rates.with(float(cost), earth::length_about(&atlas.polyline(*edge, *ends)), skew(place));
+                let metres = if atlas.is_geographic {
+                    metres
+                } else {
+                    earth::length_about(&atlas.polyline(*edge, *ends))
+                };
+                rates = rates.with(float(cost), metres, skew(place));
             }
             (rates, last)
         };

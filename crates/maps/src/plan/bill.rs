@@ -11,6 +11,7 @@ use crate::read::gis::{Fields, RATE};
 use crate::read::tags::level::structure;
 use rayon::prelude::*;
 use serde_json::value::RawValue;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use steiner::format::Amount;
 
@@ -98,15 +99,15 @@ pub(super) struct Takings {
 type Rank = (bool, u32);
 
 /// What a cable or a connection is booked to.
-struct Account {
+struct Account<'a> {
     rank: Rank,
-    exchange: Option<String>,
+    exchange: Option<Cow<'a, str>>,
     phase: Option<usize>,
 }
 
-impl Account {
-    fn of(rank: Rank, fields: &Fields) -> Self {
-        Self { rank, exchange: fields.text(&["exchange"]), phase: whole(fields, "phase") }
+impl<'a> Account<'a> {
+    fn of(rank: Rank, fields: &'a Fields) -> Self {
+        Self { rank, exchange: fields.cell("exchange"), phase: whole(fields, "phase") }
     }
 }
 
@@ -134,6 +135,7 @@ impl Part {
     }
 }
 
+#[inline(always)]
 fn whole(fields: &Fields, name: &str) -> Option<usize> {
     fields.cell(name)?.parse::<f64>().ok().map(|number| number as u32 as usize)
 }
@@ -203,9 +205,7 @@ impl Bill {
         {
             own.add(&other.spent, other.served);
         }
-        by_exchange
-            .into_iter()
-            .for_each(|(id, (rank, own))| self.exchange(id, rank).add(&own.spent, own.served));
+        by_exchange.into_iter().for_each(|(id, (rank, own))| self.book(&id, rank, &own.spent, own.served));
         for (phase, own) in by_phase {
             self.by_phase.entry(phase).or_default().add(&own.spent, own.served);
         }
@@ -220,10 +220,13 @@ impl Bill {
         }
     }
 
-    fn exchange(&mut self, id: String, rank: Rank) -> &mut Part {
-        let (first, part) = self.by_exchange.entry(id).or_insert_with(|| (rank, Part::default()));
+    fn book(&mut self, exchange: &str, rank: Rank, spent: &Item, served: Count) {
+        let (first, part) = match self.by_exchange.get_mut(exchange) {
+            Some(known) => known,
+            None => self.by_exchange.entry(exchange.into()).or_insert((rank, Part::default())),
+        };
         *first = rank.min(*first);
-        part
+        part.add(spent, served);
     }
 
     fn add_cable(&mut self, key: u32, fields: &Fields) {
@@ -289,7 +292,7 @@ impl Bill {
 
     fn spend(&mut self, on: Account, item: &Item, served: Count) {
         self.total.add(item, served);
-        on.exchange.into_iter().for_each(|id| self.exchange(id, on.rank).add(item, served));
+        on.exchange.into_iter().for_each(|id| self.book(&id, on.rank, item, served));
         on.phase.into_iter().for_each(|phase| self.by_phase.entry(phase).or_default().add(item, served));
     }
 

@@ -91,6 +91,7 @@ pub fn fee(site: &Fields) -> Option<Amount> {
     if site.flag(OPENED) == Some(true) && site.flag("source") == Some(true) {
         return amount(site, OPENING_COST).or_else(|| amount(site, &OPENING_COST[..SHAPEFILE_LETTERS]));
     }
+    [FEE, &FEE[..SHAPEFILE_LETTERS]].into_iter().find_map(|name| site.cell(name))?;
     let is_cut =
         site.get(&"route_metres"[..SHAPEFILE_LETTERS]).is_some() && site.get("route_metres").is_none();
     amount(site, if is_cut { &FEE[..SHAPEFILE_LETTERS] } else { FEE })

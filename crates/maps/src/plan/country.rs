@@ -149,6 +149,7 @@ impl Country {
         let zeros = |piece| {
             let legend = file.legend(piece).unwrap_or_default();
             let marked = memchr::memmem::Finder::new(r##""id":"#"##);
+            marked.find(&legend.text)?;
             let lines = legend.lines().filter(|own| marked.find(own.1).is_some());
             lines.filter_map(|own| Entry::of_line(own.1)).map(|own| zeros_beside(&own)).max()
         };

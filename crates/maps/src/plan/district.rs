@@ -50,8 +50,14 @@ pub fn shares(file: &File, piece: usize, division: &Division) -> Result<Vec<Dist
 
     let entries = legend.lines().map(|(number, line)| Some((number, Entry::of_line(line)?)));
     let entries = entries.collect::<Option<Vec<_>>>().ok_or_else(damaged)?;
-    let place =
-        |edge: usize| edges.binary_search_by_key(&edge, |own| own.number as usize + 1).map_err(|_| damaged());
+    // Entries mostly come in the order of their edges.
+    let (numbers, last) = (Vec::from_iter(edges.iter().map(|edge| edge.number + 1)), std::cell::Cell::new(0));
+    let place = |edge: usize| {
+        let edge = u32::try_from(edge).map_err(|_| damaged())?;
+        let from = if numbers.get(last.get()).is_some_and(|&own| own <= edge) { last.get() } else { 0 };
+        last.set(from + gallop(&numbers[from..], edge));
+        (numbers.get(last.get()) == Some(&edge)).then(|| last.get()).ok_or_else(damaged)
+    };
     // For each edge, the places of all that go with it.
     let mut spans = Vec::from_iter((0..edges.len()).map(|own| own..own + 1));
     for (_, entry) in &entries {
@@ -170,11 +176,13 @@ impl District {
         let named = named.chain(entries.iter().filter_map(|(_, entry)| entry.site()?.gate));
         let ends =
             graph.edges.iter().flat_map(|edge| edge.ends).chain(graph.sites.iter().map(|site| site.vertex));
-        let mut numbers = Vec::from_iter(ends.chain(named.map(|vertex| vertex.wrapping_sub(1))));
+        let mut own =
+            crate::hashing::HashMap::with_capacity_and_hasher(graph.edges.len(), Default::default());
+        ends.chain(named.map(|vertex| vertex.wrapping_sub(1))).for_each(|vertex| _ = own.insert(vertex, 0));
+        let mut numbers = Vec::from_iter(own.keys().copied());
         numbers.sort_unstable();
-        numbers.dedup();
         (numbers.last() < Some(&facts.vertices)).then_some(()).ok_or_else(damaged)?;
-        let own = crate::hashing::HashMap::<u32, u32>::from_iter(numbers.iter().copied().zip(0..));
+        numbers.iter().zip(0u32..).for_each(|(&vertex, number)| _ = own.insert(vertex, number));
         graph.edges.iter_mut().for_each(|edge| edge.ends = edge.ends.map(|end| own[&end]));
         graph.sites.iter_mut().for_each(|site| site.vertex = own[&site.vertex]);
         for (_, entry) in &mut entries {

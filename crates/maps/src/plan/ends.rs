@@ -8,6 +8,7 @@ use crate::join::TOUCH_METRES;
 use crate::model::legend::Stretch;
 use crate::price::role::Role;
 use disjoint::DisjointSet;
+use std::borrow::Cow;
 
 /// Nodes with no cable between them are one end. That goes by the id of the site that is there, or else by a vertex's number.
 pub struct Ends {
@@ -122,11 +123,11 @@ impl Ends {
         self.stop[self.first[node]]
     }
 
-    pub fn id(&self, atlas: &Atlas, feed: &Feed, node: usize) -> String {
+    pub fn id<'a>(&self, atlas: &Atlas, feed: &Feed<'a>, node: usize) -> Cow<'a, str> {
         // The node that closes a ring is a second one at its vertex.
         let first = self.first[feed.node_at(feed.nodes[node].vertex).unwrap_or(node)];
         self.stop[first]
-            .map_or_else(|| atlas.name_of(feed.nodes[first].vertex), |stop| feed.stops[stop].id.into())
+            .map_or_else(|| atlas.name_of(feed.nodes[first].vertex).into(), |stop| feed.stops[stop].id.into())
     }
 
     /// That a drop between these two nodes is for: the one at the end that is off the trunk, whichever way it is fed.

@@ -51,6 +51,8 @@ pub struct Feed<'a> {
     pub stops: &'a [Stop<'a>],
     /// Each comes after its parent. Where forced routes close a ring, the last edge has a node of its own, with nothing beyond.
     pub nodes: Vec<Node>,
+    /// Of each edge that is laid, if it was measured.
+    pub metres: Vec<f64>,
     instance: &'a Instance,
     /// If it is only a [part](super::parts) of a plan.
     slots: Option<&'a [u32]>,
@@ -117,7 +119,7 @@ impl<'a> Feed<'a> {
             let Some((parent, edge)) = feed.nodes[node].parent else { continue };
             feed.nodes[node].metres = feed.nodes[parent].metres + metres[edge];
         }
-        feed
+        Self { metres, ..feed }
     }
 
     pub fn without_metres(instance: &'a Instance, laid: &'a [Laid], stops: &'a [Stop<'a>]) -> Self {
@@ -133,7 +135,8 @@ impl<'a> Feed<'a> {
         let roots = Vec::from_iter(stops.iter().filter(|stop| stop.is_source).filter_map(|stop| stop.vertex));
         let nodes = Vec::with_capacity(laid.len() + roots.len().max(1));
         let node_of = vec![NONE; slots.map_or(instance.graph().vertex_count(), |own| own.1)];
-        let mut feed = Self { laid, stops, nodes, instance, slots: slots.map(|own| own.0), node_of };
+        let mut feed =
+            Self { laid, stops, nodes, metres: Vec::new(), instance, slots: slots.map(|own| own.0), node_of };
         feed.grow(roots);
         feed
     }

@@ -37,6 +37,7 @@ impl Item {
     }
 }
 
+#[inline(always)]
 pub fn amount(fields: &Fields, name: &str) -> Option<Amount> {
     fields.cell(name).and_then(|text| Amount::parse(&text))
 }

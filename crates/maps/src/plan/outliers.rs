@@ -65,9 +65,11 @@ fn worst(sites: Keyed, measure: fn(&Row) -> Option<f64>, limit: Option<f64>) -> 
         .par_iter()
         .filter_map(|(key, site)| Some((measure(site).filter(|&value| value > 0.0)?, site, key)));
     let mut all = Vec::from_par_iter(all);
-    all.par_sort_by(|one, other| other.0.total_cmp(&one.0));
-    let over = all.partition_point(|site| limit.is_some_and(|limit| site.0 > limit));
-    Vec::from_iter(all.into_iter().take(over.max(MOST_LISTED)).map(|(value, site, key)| {
+    let count = all.iter().filter(|site| limit.is_some_and(|limit| site.0 > limit)).count().max(MOST_LISTED);
+    if count < all.len() {
+        all.select_nth_unstable_by(count, |one, other| other.0.total_cmp(&one.0).then(one.2.cmp(&other.2)));
+    }
+    Vec::from_iter(all.into_iter().take(count).map(|(value, site, key)| {
         let id = site.fields.text(&["site", "town"]).unwrap_or_default();
         (value, format!("site {id}"), site.polyline.first().copied(), key)
     }))

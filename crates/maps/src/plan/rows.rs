@@ -208,7 +208,7 @@ impl Atlas {
         let describe = |&(number, node, ref share): &(usize, usize, _)| {
             let stop = &feed.stops[number];
             let fields = Fields::roomy()
-                .with("exchange", feed.exchange_of(node))
+                .with_text("exchange", feed.exchange_of(node))
                 .with("route_metres", self.is_geographic.then(|| to_centimetres(feed.nodes[node].metres)))
                 .with(SECOND_ROUTE, second_routes.get(number).copied().flatten().map(to_centimetres))
                 .with_amount("cost_share", Some(share))
@@ -217,7 +217,7 @@ impl Atlas {
                 .with(CABINET, equipment.of_stops.get(number))
                 .with(
                     "served_at",
-                    ends.as_ref().map(|ends| ends.id(self, feed, node)).filter(|id| id != stop.id),
+                    ends.as_ref().map(|ends| ends.id(self, feed, node)).filter(|id| *id != stop.id),
                 );
             (number, fields.tight())
         };
@@ -311,11 +311,11 @@ fn town_fields(town: &Town, is_connected: bool, status: &str) -> Fields {
 
 fn site_row(site: &Site, status: &str, of_tree: &Fields) -> Row {
     let fields = Fields::roomy()
-        .with("kind", "site")
-        .with("site", &site.id)
-        .with("name", &site.name)
+        .with_text("kind", "site")
+        .with_text("site", &*site.id)
+        .with_text("name", &*site.name)
         .with("served", status == bill::SERVED)
-        .with("status", status)
+        .with_text("status", status)
         .with_amount("revenue", site.revenue.as_ref())
         .with("source", site.is_source.then_some(true))
         .with_amount(OPENING_COST, site.opening_cost.as_ref().filter(|_| site.is_source))

@@ -1,7 +1,7 @@
 //! A tree's edges, merged into the cables that would be laid: from branch point to branch point, or to where the road
 //! changes its class, its name, its level or its price.
 
-use super::atlas::{ADDED, Atlas, Laid};
+use super::atlas::{ADDED, Atlas};
 use super::audit::Audit;
 use super::columns::{DARK, to_centimetres, with_all, with_its_roads};
 use super::ends::Ends;
@@ -22,8 +22,11 @@ use crate::read::site::Site;
 use crate::read::tags::level::{Level, structure};
 use indexmap::{IndexMap, IndexSet};
 use rayon::prelude::*;
+use std::borrow::Cow;
 use std::sync::OnceLock;
 use steiner::format::{Amount, Scale};
+
+const LEAST_RUNS_EACH: usize = 512;
 
 /// A row of the plan's cables, and the node at its far end.
 pub struct Run {
@@ -37,7 +40,7 @@ pub struct Run {
 
 impl Run {
     pub fn new(feed: &Feed, mut row: Row, first: usize, end: usize) -> Self {
-        row.fields.set("exchange", feed.exchange_of(end));
+        row.fields.set_text("exchange", feed.exchange_of(end));
         row.fields.set("premises_beyond", feed.nodes[end].premises);
         row.fields.set(
             DARK,
@@ -107,37 +110,36 @@ fn is_plain_drop(own: &Stretch) -> bool {
 pub fn merge(lines: &Lines, feed: &Feed) -> (Vec<Run>, Ends) {
     let Lines { atlas, audit, trunk, .. } = lines;
     let roads = roads(lines, feed);
-    let mut drafts = Vec::from_par_iter(
-        chains(atlas, feed, &roads).into_par_iter().filter_map(|nodes| draw(atlas, feed, nodes)),
-    );
+    let chains = chains(atlas, feed, &roads).into_par_iter().with_min_len(LEAST_RUNS_EACH);
+    let mut drafts = Vec::from_par_iter(chains.filter_map(|nodes| draw(atlas, feed, nodes)));
     absorb_specks(feed, &roads, &mut drafts);
     drafts.par_sort_unstable_by_key(|draft| draft.first);
     let ends = Ends::new(atlas, feed, trunk, drafts.iter().flat_map(|draft| &draft.nodes));
     let run = |Draft { nodes, first, polyline, cost, specks }| {
         let (start, end) = (feed.nodes[nodes[0]].parent?.0, *nodes.last()?);
-        let along = Vec::from_iter(nodes.iter().filter_map(|&node| roads[node]));
-        let Kind { role, class, quote, is_private, .. } = along.first()?.kind;
-        let laid = nodes.iter().filter_map(|&node| Some(&feed.laid[feed.nodes[node].parent?.1]));
-        let quote = audit.borne_out(quote, laid);
+        let along = || nodes.iter().filter_map(|&node| roads[node]);
+        let Kind { role, class, quote, is_private, .. } = along().next()?.kind;
+        let quote =
+            audit.borne_out(quote, feed, nodes.iter().filter_map(|&node| Some(feed.nodes[node].parent?.1)));
         let status = if matches!(role, Role::Existing | Role::ExistingDrop) { "existing" } else { "new" };
         let site = matches!(role, Role::Drop | Role::ExistingDrop)
             .then(|| ends.site(start, end, |stop| aims_at(&polyline, &atlas.sites[feed.stops[stop].row])))
             .flatten();
         let fields = Fields::roomy()
-            .with("kind", "cable")
-            .with("class", class)
-            .with("status", status)
+            .with_text("kind", "cable")
+            .with_text("class", class)
+            .with_text("status", status)
             .with("metres", to_centimetres(earth::length_for(&polyline, to_centimetres)))
             .with_amount("cost", Some(&cost))
-            .with("from", ends.id(atlas, feed, start))
-            .with("to", ends.id(atlas, feed, end))
-            .with("site", site.map(|stop| feed.stops[stop].id))
+            .with_text("from", &*ends.id(atlas, feed, start))
+            .with_text("to", &*ends.id(atlas, feed, end))
+            .with_text("site", site.map(|stop| feed.stops[stop].id))
             .with_amount(RATE, quote.rate.and_then(as_amount).as_ref())
             .with("tariff_row", quote.row)
             .with(PRIVATE, is_private.then_some(true));
-        let mut attributes = shared(along.iter().map(|road| &road.fields).collect());
+        let mut attributes = shared(along().map(|road| &road.fields));
         if attributes.cell("class").as_deref() == Some(class) {
-            attributes.remove("class");
+            attributes.to_mut().remove("class");
         }
         let fields = match role {
             Role::Drop => with_all(fields, &attributes),
@@ -145,7 +147,7 @@ pub fn merge(lines: &Lines, feed: &Feed) -> (Vec<Run>, Ends) {
         };
         Some(Run { specks, ..Run::new(feed, Row { polyline, fields }, first, end) })
     };
-    let runs = drafts.into_par_iter().filter_map(run).collect();
+    let runs = drafts.into_par_iter().with_min_len(LEAST_RUNS_EACH).filter_map(run).collect();
     (runs, ends)
 }
 
@@ -247,14 +249,16 @@ fn chains(atlas: &Atlas, feed: &Feed, roads: &[Option<&Road>]) -> Vec<Vec<usize>
 
 /// `None` for the drop of a site that is on its road.
 fn draw(atlas: &Atlas, feed: &Feed, nodes: Vec<usize>) -> Option<Draft> {
-    let (mut polyline, mut costs) = (Vec::new(), Vec::new());
+    let (mut polyline, mut cost) = (Vec::new(), Amount::default());
     for node in nodes.iter().map(|&node| &feed.nodes[node]) {
-        let laid @ Laid { cost, .. } = &feed.laid[node.parent?.1];
-        polyline.extend(atlas.towards(laid, node.vertex));
-        costs.push(cost);
+        let laid = &feed.laid[node.parent?.1];
+        match atlas.towards(laid, node.vertex) {
+            own if polyline.is_empty() => polyline = own,
+            own => polyline.extend(own),
+        }
+        cost += &laid.cost;
     }
     polyline.dedup();
-    let cost: Amount = costs.into_iter().sum();
     if polyline.len() == 1 {
         (cost != Amount::default()).then(|| polyline.push(polyline[0]))?;
     }
@@ -296,11 +300,14 @@ fn absorb_specks(feed: &Feed, roads: &[Option<&Road>], drafts: &mut Vec<Draft>) 
 
 /// Where the roads of a run differ, their values are listed with semicolons, as in OpenStreetMap. An empty one stands for
 /// a road that has none.
-fn shared(mut roads: Vec<&Fields>) -> Fields {
-    roads.dedup_by(|next, last| std::ptr::eq(*next, *last));
-    if let [only] = roads[..] {
-        return only.clone();
+fn shared<'a>(roads: impl Iterator<Item = &'a Fields> + Clone) -> Cow<'a, Fields> {
+    if let Some(only) =
+        roads.clone().next().filter(|&first| roads.clone().all(|own| std::ptr::eq(own, first)))
+    {
+        return Cow::Borrowed(only);
     }
+    let mut roads = Vec::from_iter(roads);
+    roads.dedup_by(|next, last| std::ptr::eq(*next, *last));
     let mut values: IndexMap<&str, (IndexSet<String>, usize, _)> = IndexMap::new();
     for (name, value) in roads.iter().flat_map(|road| road.iter()) {
         let (texts, count, _) = values.entry(name).or_insert_with(|| (IndexSet::new(), 0, value));
@@ -315,5 +322,5 @@ fn shared(mut roads: Vec<&Fields>) -> Fields {
             _ => fields.set(name, Vec::from_iter(texts).join(";")),
         }
     }
-    fields
+    Cow::Owned(fields)
 }

@@ -6,6 +6,7 @@ use super::sealed::Line;
 use crate::read::gis::write::{Row, Table};
 use crate::read::gis::{Fields, RATE};
 use rayon::prelude::*;
+use std::borrow::Cow;
 
 /// What a plan's file says of its answer, which the seal covers.
 const SEALED: [&str; 7] = ["status", "cost", "lower_bound", "instance", "variant_of", "terms", "tree"];
@@ -34,14 +35,13 @@ pub fn fits(stated: &str, head: &Fields, layers: [&[Row]; 2]) -> bool {
 }
 
 fn figures(Row { polyline, fields }: &Row, line: &mut Line) {
-    let numbers = |line: &mut Line, names: [&str; 3]| {
-        line.list(names, |line, name| line.number(fields.cell(name).as_deref()))
-    };
+    let number = |line: &mut Line, cell: Option<Cow<str>>| line.number(cell.as_deref());
     if polyline.len() == 1 {
-        numbers(line, ["premises", "cost_share", "route_metres"]);
-        line.push(" ").list(["source", "serve", "required"], |line, name| line.flag(fields.flag(name)));
+        line.list([fields.cell("premises"), fields.cell("cost_share"), fields.cell("route_metres")], number);
+        line.push(" ")
+            .list([fields.flag("source"), fields.flag("serve"), fields.flag("required")], Line::flag);
     } else {
-        numbers(line, ["metres", "km", RATE]);
+        line.list([fields.cell("metres"), fields.cell("km"), fields.cell(RATE)], number);
         line.push(" ").text(fields.cell("class").as_deref());
     }
 }
@@ -111,7 +111,9 @@ impl Digest {
     }
 
     pub fn finish(mut self) -> String {
-        self.0.par_sort_unstable();
+        // Their first words nearly always decide.
+        let start = |own: &[u8; 32]| own.first_chunk().map_or(0, |&word| u64::from_be_bytes(word));
+        self.0.par_sort_unstable_by(|one, other| start(one).cmp(&start(other)).then_with(|| one.cmp(other)));
         blake3::hash(self.0.as_flattened()).to_hex()[..DIGITS].to_owned()
     }
 }

@@ -15,13 +15,15 @@ impl Line {
         digest
     }
 
+    #[inline]
     pub fn push(&mut self, text: &str) -> &mut Self {
         self.0.extend_from_slice(text.as_bytes());
         self
     }
 
-    pub fn list(&mut self, names: [&str; 3], spell: impl Fn(&mut Self, &str)) {
-        ["[", ", ", ", "].into_iter().zip(names).for_each(|(mark, name)| spell(self.push(mark), name));
+    #[inline]
+    pub fn list<T>(&mut self, items: [T; 3], spell: impl Fn(&mut Self, T)) {
+        ["[", ", ", ", "].into_iter().zip(items).for_each(|(mark, item)| spell(self.push(mark), item));
         self.push("]");
     }
 

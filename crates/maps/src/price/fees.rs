@@ -43,7 +43,7 @@ impl Fees {
 
     /// Of one site, unless that is nothing.
     pub fn of(self, premises: u32, scale: Scale) -> Option<Amount> {
-        let (fee, places) = (self.0[0] + self.0[1] * f64::from(premises), scale.places as usize);
-        Amount::parse(&format!("{fee:.places$}")).filter(|fee| *fee != Amount::default())
+        crate::amounts::rounded(self.0[0] + self.0[1] * f64::from(premises), scale.places)
+            .filter(|fee| *fee != Amount::default())
     }
 }

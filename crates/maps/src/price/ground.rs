@@ -46,15 +46,16 @@ impl Ground {
     /// `None` if nothing may be laid there.
     pub fn rate(&self, leg: [Position; 2]) -> Result<Option<Rate<'_>>, Crowded> {
         let kinds = if leg[0] == leg[1] { Vec::new() } else { self.barriers.across(leg)? };
-        let rates: Option<Vec<_>> = match kinds[..] {
-            [] => self.across(None).map(|rate| vec![rate]),
-            _ => kinds.into_iter().map(|kind| self.across(Some(kind))).collect(),
+        let dearest = match kinds[..] {
+            [] => self.across(None),
+            _ => kinds.into_iter().map(|kind| self.across(Some(kind))).collect::<Option<Vec<_>>>().and_then(
+                |all| {
+                    let is_last_resort = all.iter().any(|rate| rate.is_last_resort);
+                    let dearest = all.into_iter().max_by(|one, other| one.price.total_cmp(&other.price))?;
+                    Some(Rate { is_last_resort, ..dearest })
+                },
+            ),
         };
-        let dearest = rates.and_then(|all| {
-            let is_last_resort = all.iter().any(|rate| rate.is_last_resort);
-            let dearest = all.into_iter().max_by(|one, other| one.price.total_cmp(&other.price))?;
-            Some(Rate { is_last_resort, ..dearest })
-        });
         Ok(if dearest.is_none() || self.areas.blocks(leg)? { None } else { dearest })
     }
 

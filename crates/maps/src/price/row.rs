@@ -8,6 +8,7 @@ use crate::read::table::yes_or_no;
 use crate::read::tags::{CLASS, level};
 use crate::read::word::uncommented;
 use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 pub const DROP: &str = "drop";
@@ -76,7 +77,7 @@ impl Tariff {
 
     /// Of the rows that fit, the highest holds. For a drop, what it crosses counts before all else.
     pub fn rank(&self, line: Line) -> (Option<bool>, usize) {
-        let crosses = self.crosses().filter(|_| matches!(line, Line::Drop(_)));
+        let crosses = matches!(line, Line::Drop(_)).then(|| self.crosses()).flatten();
         (crosses.map(|value| yes_or_no(value).is_none()), self.conditions.len())
     }
 
@@ -100,10 +101,12 @@ impl Tariff {
     }
 
     fn holds(&self, condition @ (name, value): &(String, String), class: &str, fields: &Fields) -> bool {
-        if let (level::BRIDGE | level::TUNNEL, Some(flag)) = (&**name, yes_or_no(value)) {
+        if let level::BRIDGE | level::TUNNEL = &**name
+            && let Some(flag) = yes_or_no(value)
+        {
             return flag == level::is(fields, name);
         }
-        match self::value(fields, name).filter(|_| name != CLASS[0]) {
+        match (name != CLASS[0]).then(|| cell(fields, name)).flatten() {
             Some(own) => is_for(condition, &own),
             None if is_class(name) => is_for(condition, class),
             // Some sheets have every cell filled in.
@@ -141,11 +144,15 @@ impl Tariff {
 
 /// Of the attribute that a column is for. A sheet's first heading has lost any `#`, so that makes no other name.
 pub fn value(fields: &Fields, name: &str) -> Option<String> {
+    cell(fields, name).map(Cow::into_owned)
+}
+
+fn cell<'a>(fields: &'a Fields, name: &str) -> Option<Cow<'a, str>> {
     let cut = name.get(..SHAPEFILE_LETTERS).filter(|own| own.len() < name.len());
-    fields.text(&[name]).or_else(|| fields.text(cut.as_slice())).or_else(|| {
+    fields.cell(name).or_else(|| fields.cell(cut?)).or_else(|| {
         let (own, _) =
             fields.unparsed().find(|(own, _)| is_same_word(uncommented(own), uncommented(name)))?;
-        fields.text(&[own])
+        fields.cell(own)
     })
 }
 

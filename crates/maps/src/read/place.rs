@@ -149,6 +149,12 @@ impl Place {
         self.approaches(segment, most).min_by(|one, other| one.1.total_cmp(&other.1))
     }
 
+    /// Such a foot is no nearer than the root of this, less the radius.
+    #[inline]
+    pub fn least_square(&self, segment: [Position; 2]) -> f64 {
+        self.plane.least_square(segment)
+    }
+
     /// The same for each spot where a segment may be nearest to a building: opposite a corner, through a wall, and at its ends.
     pub fn approaches(&self, segment: [Position; 2], most: f64) -> impl Iterator<Item = (f64, f64)> {
         let road = Line::new(self.plane.flat(segment[0]), self.plane.flat(segment[1]));

@@ -7,6 +7,14 @@ use crate::read::place::Place;
 /// One of the [legs](super::legs), by its number.
 pub type Segment = usize;
 
+/// A segment as a search finds it. The legs themselves are in no order of place, so each look at one would miss the cache.
+#[derive(Clone, Copy)]
+pub struct Side {
+    pub segment: u32,
+    pub piece: u32,
+    pub ends: [Position; 2],
+}
+
 /// Where a segment comes nearest to some place.
 #[derive(Clone, Copy)]
 pub struct Foot {
@@ -30,8 +38,25 @@ impl Foot {
 #[derive(Clone, Copy)]
 pub struct Approach {
     pub segment: Segment,
+    /// The one that stands for all that the segment runs along.
+    pub piece: usize,
     pub share: f64,
     pub metres: f64,
+}
+
+impl Approach {
+    /// `None` if it is further than `most`.
+    pub fn of(side: &Side, place: &Place, most: f64) -> Option<Self> {
+        let (share, metres) = place.foot(side.ends, most)?;
+        Some(Self { segment: side.segment as usize, piece: side.piece as usize, share, metres })
+    }
+
+    /// Nearest first.
+    pub fn sort(all: &mut [Self]) {
+        all.sort_unstable_by(|one, other| {
+            one.metres.total_cmp(&other.metres).then(one.segment.cmp(&other.segment))
+        });
+    }
 }
 
 /// All that is kept of a foot that was chosen. A country has thirty million.

@@ -65,12 +65,19 @@ impl Legs {
             Ok::<_, Infallible>(())
         });
         let key = |leg: &Leg| (leg.ends.map(earth::key), ways[pieces[leg.piece].way].price.to_bits());
-        let mut of_chains = Vec::from_iter(of_chains.into_iter().map(|own| &unsorted[own]));
-        of_chains.par_sort_by(|one, other| match tracing {
-            Tracing::ByShape => one.iter().map(key).cmp(other.iter().map(key)),
+        // A chain's first position nearly always decides, and spares a look at its legs.
+        let first = |own: Range<usize>| {
+            (unsorted[own.clone()].first().map(|leg| earth::key(leg.ends[0])), &unsorted[own])
+        };
+        let mut of_chains = Vec::from_par_iter(of_chains.into_par_iter().map(first));
+        of_chains.par_sort_by(|(first, one), (second, other)| match tracing {
+            Tracing::ByShape => {
+                first.cmp(second).then_with(|| one.iter().map(key).cmp(other.iter().map(key)))
+            }
             Tracing::ByFeature => one[0].piece.cmp(&other[0].piece),
         });
-        legs.all = of_chains.concat();
+        legs.all.reserve_exact(unsorted.len());
+        of_chains.into_iter().for_each(|own| legs.all.extend_from_slice(own.1));
         legs
     }
 

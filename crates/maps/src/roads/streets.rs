@@ -1,8 +1,8 @@
 //! The joined lines as a graph that can be searched by place, and cut anywhere.
 
 use super::chains::{self, Tracing};
-pub use super::feet::{Approach, Foot, Segment, Tap};
-use super::legs::Legs;
+pub use super::feet::{Approach, Foot, Segment, Side, Tap};
+use super::legs::{Leg, Legs};
 use super::pieces::{Piece, SAME_METRES, Spot};
 use super::ways::{Way, Ways};
 use crate::earth::Position;
@@ -40,7 +40,7 @@ pub struct Streets {
     pub gaps: usize,
     /// By piece, each node after its centimetres along that, in order.
     cuts: Vec<Vec<(u64, usize)>>,
-    index: Index<Segment>,
+    index: Index<Side>,
     roles: Vec<Role>,
 }
 
@@ -52,8 +52,10 @@ impl Streets {
         }
         let legs = Legs::new(&wholes, &pieces, &ways, tracing);
         drop(wholes);
-        let segments = legs.all.iter().map(|leg| leg.ends).zip(0..);
-        let index = Index::new(segments).for_wide_searches();
+        let side = |(leg, segment): (&Leg, u32)| {
+            (leg.ends, Side { segment, piece: leg.piece as u32, ends: leg.ends })
+        };
+        let index = Index::new(legs.all.iter().zip(0..).map(side)).for_wide_searches();
         let roles = [Role::Road, Role::Existing, Role::ExistingDrop].into_iter();
         let roles = roles.filter(|&role| ways.iter().any(|way| way.role == role)).collect();
         let cuts = vec![Vec::new(); pieces.len()];
@@ -143,17 +145,22 @@ impl Streets {
 
     /// At least those within so many metres.
     pub fn segments(&self, centre: Position, metres: f64) -> Result<Vec<Segment>, Crowded> {
-        let mut segments = self.index.around(centre, metres)?;
-        segments.retain(|&segment| self.piece_of(segment).is_used);
-        segments.sort_unstable();
-        Ok(segments)
+        let used = self
+            .index
+            .around(centre, metres)?
+            .into_iter()
+            .filter(|side| self.pieces[side.piece as usize].is_used);
+        Ok(used.map(|side| side.segment as usize).collect())
+    }
+
+    /// The same in any order, be they used or not.
+    pub fn each_side(&self, centre: Position, metres: f64, found: impl FnMut(&Side)) -> Result<(), Crowded> {
+        self.index.each_around(centre, metres, found)
     }
 
     /// At least those that cross a straight line.
     pub fn segments_along(&self, leg: [Position; 2]) -> Result<Vec<Segment>, Crowded> {
-        let mut segments = self.index.within(leg)?;
-        segments.sort_unstable();
-        Ok(segments)
+        Ok(self.index.within(leg)?.into_iter().map(|side| side.segment as usize).collect())
     }
 
     pub fn vertex(&self, piece: usize, index: usize) -> Spot {
@@ -208,7 +215,7 @@ impl Streets {
         all.into_iter().map(|own| self.land(own)).collect()
     }
 
-    pub fn land(&self, Approach { segment, share, metres }: Approach) -> Foot {
+    pub fn land(&self, Approach { segment, share, metres, .. }: Approach) -> Foot {
         self.foot(segment, (share, metres))
     }
 
@@ -221,16 +228,14 @@ impl Streets {
         is_wanted: impl Fn(&Piece) -> bool,
         place: impl Deref<Target = Place>,
     ) -> Result<Vec<Approach>, Crowded> {
-        let segments = self.index.around(centre, most + radius)?;
-        let approach = |&segment: &Segment| {
-            Some(self.piece_of(segment)).filter(|piece| piece.is_used && is_wanted(piece))?;
-            place.foot(self.ends(segment), most).map(|(share, metres)| Approach { segment, share, metres })
-        };
-        let mut all = Vec::with_capacity(segments.len());
-        all.extend(segments.iter().filter_map(approach));
-        all.sort_unstable_by(|one, other| {
-            one.metres.total_cmp(&other.metres).then(one.segment.cmp(&other.segment))
-        });
+        let mut all = Vec::new();
+        self.each_side(centre, most + radius, |side| {
+            let piece = &self.pieces[side.piece as usize];
+            all.extend(
+                (piece.is_used && is_wanted(piece)).then(|| Approach::of(side, &place, most)).flatten(),
+            );
+        })?;
+        Approach::sort(&mut all);
         Ok(all)
     }
 

@@ -147,6 +147,9 @@ impl Ways {
                         }
                     }
                 });
+                if areas.all.is_empty() {
+                    polylines = std::mem::take(&mut parts);
+                }
                 for polyline in &parts {
                     let (runs, at) = areas.clip(polyline.clone())?;
                     reader.budget.spend(BYTES_PER_RUN * runs.len().saturating_sub(1))?;

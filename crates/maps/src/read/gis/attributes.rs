@@ -133,18 +133,38 @@ impl<'de> Visitor<'de> for Fields {
 
 impl Fields {
     /// `None` and numbers that are not finite are left out.
+    #[inline]
     pub fn set(&mut self, name: &str, value: impl Serialize) {
-        let (mut short, mut long) = (std::io::Cursor::new([0; SHORT_BYTES]), None);
-        let json = match serde_json::to_writer(&mut short, &value) {
-            Ok(()) => str::from_utf8(&short.get_ref()[..short.position() as usize]).ok(),
-            Err(_) => long.insert(serde_json::to_string(&value)).as_deref().ok(),
-        };
-        if let Some(json) = json.filter(|&json| json != "null") {
-            self.0.insert(name, json);
+        let mut short = std::io::Cursor::new([0; SHORT_BYTES]);
+        match serde_json::to_writer(&mut short, &value)
+            .map(|()| &short.get_ref()[..short.position() as usize])
+        {
+            Ok(b"null") => {}
+            Ok(json) => str::from_utf8(json).into_iter().for_each(|json| self.0.insert(name, json)),
+            Err(_) => serde_json::to_string(&value).iter().for_each(|json| self.0.insert(name, json)),
+        }
+    }
+
+    /// The same for a text, in a third of the time if it needs no escapes.
+    #[inline(always)]
+    pub fn set_text<'a>(&mut self, name: &str, text: impl Into<Option<&'a str>>) {
+        let Some(text) = text.into() else { return };
+        if !(text.bytes().all(|byte| byte >= b' ' && byte != b'"' && byte != b'\\')
+            && self.0.append(name, "\"", text))
+        {
+            self.set(name, text);
         }
     }
 
     #[must_use]
+    #[inline(always)]
+    pub fn with_text<'a>(mut self, name: &str, text: impl Into<Option<&'a str>>) -> Self {
+        self.set_text(name, text);
+        self
+    }
+
+    #[must_use]
+    #[inline]
     pub fn with_amount(mut self, name: &str, amount: Option<&Amount>) -> Self {
         amount.iter().for_each(|amount| amount.spelt(|text| self.0.insert(name, text)));
         self
@@ -166,6 +186,7 @@ impl Fields {
     }
 
     #[must_use]
+    #[inline]
     pub fn with(mut self, name: &str, value: impl Serialize) -> Self {
         self.set(name, value);
         self
@@ -174,6 +195,11 @@ impl Fields {
     /// Empty, and with room to grow. It is made [`Self::tight`] before it is kept.
     pub(crate) fn roomy() -> Self {
         Self(Named::roomy())
+    }
+
+    /// Empty, for texts of these lengths, their names included.
+    pub(crate) fn with_room_for(lengths: impl Iterator<Item = usize>) -> Self {
+        Self(Named::with_room(lengths.map(|length| length + 5).sum()))
     }
 
     /// With no room to grow, for one of very many. A copy leaves no scraps in the heap, as shrinking would.
@@ -193,6 +219,7 @@ impl Fields {
         self.0.retain(|name, _| keep(name));
     }
 
+    #[inline]
     pub fn get(&self, name: &str) -> Option<&RawValue> {
         self.0.get(name)
     }
@@ -212,18 +239,15 @@ impl Fields {
     }
 
     /// The first of these that is filled in, whatever the case of its name.
+    #[inline]
     pub fn text(&self, names: &[&str]) -> Option<String> {
         names.iter().find_map(|name| self.cell(name)).map(Cow::into_owned)
     }
 
     /// The same of one name, with no copy.
-    #[inline]
+    #[inline(always)]
     pub fn cell(&self, wanted: &str) -> Option<Cow<'_, str>> {
-        let trimmed = |json| match unquoted(json) {
-            Cow::Borrowed(text) => Cow::Borrowed(text.trim()),
-            Cow::Owned(text) => Cow::Owned(text.trim().into()),
-        };
-        self.0.find_map(wanted, |json| Some(trimmed(json)).filter(|text| !text.is_empty()))
+        self.0.find_map(wanted, filled)
     }
 
     /// A way that was merged of several lists their values, as `a;b`, as `["a", "b"]` or `['a', 'b']`, or as GDAL's `(2:a,b)`.
@@ -237,6 +261,7 @@ impl Fields {
     }
 
     /// One of ours, which a GeoPackage holds as a number.
+    #[inline]
     pub fn flag(&self, name: &str) -> Option<bool> {
         self.cell(name).map(|text| ["true", "t", "1", "1.0"].iter().any(|yes| text.eq_ignore_ascii_case(yes)))
     }
@@ -252,15 +277,36 @@ impl Fields {
     }
 }
 
+fn filled(json: &str) -> Option<Cow<'_, str>> {
+    let is_end = |byte: Option<&u8>| byte.is_some_and(u8::is_ascii_graphic);
+    let text = match unquoted(json) {
+        Cow::Borrowed(text) if is_end(text.as_bytes().first()) && is_end(text.as_bytes().last()) => {
+            text.into()
+        }
+        Cow::Borrowed(text) => Cow::Borrowed(text.trim()),
+        Cow::Owned(text) => Cow::Owned(text.trim().into()),
+    };
+    Some(text).filter(|text| !text.is_empty())
+}
+
+#[inline]
 pub(super) fn unquoted(json: &str) -> Cow<'_, str> {
     match json.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
-        Some(text) if text.contains('\\') => serde_json::from_str(json).map_or(json.into(), Cow::Owned),
+        Some(text) if text.bytes().any(|byte| byte == b'\\') => {
+            serde_json::from_str(json).map_or(json.into(), Cow::Owned)
+        }
         text => text.unwrap_or(json).into(),
     }
 }
 
 #[cfg(test)]
 proptest::proptest! {
+    #[test]
+    fn a_text_is_set_as_any_value_is(text in "[a\"\\\\/\\x00\\x1f\\x7f é\u{2028}]{0,3}|x{1000,1030}", name in "[abé]") {
+        let some = || Fields::roomy().with("a", 1);
+        assert!(some().with_text(&name, &*text).unparsed().eq(some().with(&name, &text).unparsed()));
+    }
+
     #[test]
     fn a_flat_object_is_read_as_a_parser_would(
         members in proptest::collection::vec(r#" ?"(a|B|é|,|\\"|\\u0041){0,2}" ?: ?("(x|,|\}|:|\\"|\\\\| ){0,3}"|-?[1-9](e2)?|true|null|\[1,2\]) ?"#, 1..4),

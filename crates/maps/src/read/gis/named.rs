@@ -37,7 +37,31 @@ impl Named {
         Self::Text(String::with_capacity(bytes.min(MOST_TEXT_BYTES)), 0)
     }
 
+    #[inline]
     pub fn insert(&mut self, name: &str, json: &str) {
+        if !self.append(name, "", json) {
+            self.replace(name, json);
+        }
+    }
+
+    /// With this before and after its value. It fails unless the name is surely new, and there is room.
+    #[inline(always)]
+    pub fn append(&mut self, name: &str, quote: &str, value: &str) -> bool {
+        let Self::Text(text, marks) = self else { return false };
+        let length = value.len() + 2 * quote.len();
+        let fits = text.len() + HEAD_BYTES + name.len() + length <= text.capacity().min(MOST_TEXT_BYTES);
+        if !fits || name.len() >= BASE || *marks & mark(name) != 0 && pairs(text).any(|(own, _)| own == name)
+        {
+            return false;
+        }
+        push_lengths(text, name.len(), length);
+        [name, quote, value, quote].into_iter().for_each(|part| text.push_str(part));
+        *marks |= mark(name);
+        true
+    }
+
+    #[inline(never)]
+    fn replace(&mut self, name: &str, json: &str) {
         let more = HEAD_BYTES + name.len() + json.len();
         match self {
             Self::Map(map) => _ = map.insert(name.into(), json.into()),
@@ -71,6 +95,7 @@ impl Named {
         }
     }
 
+    #[inline]
     pub fn get(&self, name: &str) -> Option<&RawValue> {
         match self {
             _ if !self.may_have(name) => None,
@@ -80,15 +105,27 @@ impl Named {
     }
 
     /// False only if it has no name that is the [same word](is_same_word).
-    #[inline]
+    #[inline(always)]
     pub fn may_have(&self, name: &str) -> bool {
         !matches!(self, Self::Text(_, marks) if marks & mark(name) == 0)
     }
 
     /// The first thing that is made of a value whose name is the same word.
-    #[inline]
+    #[inline(always)]
     pub fn find_map<'a, T>(&'a self, wanted: &str, make: impl Fn(&'a str) -> Option<T>) -> Option<T> {
-        self.may_have(wanted).then_some(())?;
+        match self {
+            Self::Text(_, marks) if marks & mark(wanted) == 0 => None,
+            // All the names are in ASCII, with no spaces round them. So nearly all differ in their lengths.
+            Self::Text(text, marks) if *marks != u64::MAX && mark(wanted) != u64::MAX => {
+                let mut next = 0;
+                std::iter::from_fn(|| next_of_plain(text, wanted, &mut next)).find_map(make)
+            }
+            _ => self.find_slowly(wanted, make),
+        }
+    }
+
+    #[inline(never)]
+    fn find_slowly<'a, T>(&'a self, wanted: &str, make: impl Fn(&'a str) -> Option<T>) -> Option<T> {
         let own = |(name, json): (&str, &'a str)| if is_same_word(name, wanted) { make(json) } else { None };
         match self {
             Self::Text(text, _) => pairs(text).find_map(own),
@@ -104,6 +141,19 @@ impl Named {
         match self {
             Self::Text(text, _) => Either::Left(pairs(text)),
             Self::Map(map) => Either::Right(map.iter().map(|(name, json)| (&**name, &**json))),
+        }
+    }
+}
+
+/// The value of the first pair from `next` on that has this name, in any case.
+fn next_of_plain<'a>(text: &'a str, wanted: &str, next: &mut usize) -> Option<&'a str> {
+    let (bytes, wanted) = (text.as_bytes(), wanted.as_bytes());
+    loop {
+        let ([of_name, of_json], name) = (lengths(bytes.get(*next..)?)?, *next + HEAD_BYTES);
+        *next = name + of_name + of_json;
+        let is_same = |(one, other): (&u8, &u8)| one == other || one.eq_ignore_ascii_case(other);
+        if of_name == wanted.len() && bytes.get(name..)?.iter().zip(wanted).all(is_same) {
+            return text.get(name + of_name..*next);
         }
     }
 }
@@ -127,18 +177,15 @@ fn is_same_throughout(one: &str, other: &str) -> bool {
 }
 
 /// One bit, which is alike for the same words, or all bits where that is not plain to see.
-#[inline]
+#[inline(always)]
 fn mark(name: &str) -> u64 {
-    match *name.as_bytes() {
-        [first, second, .., last] if [first, second, last].iter().all(u8::is_ascii_graphic) => {
-            let letters = u32::from_le_bytes([first, second, last, 0]) | 0x20_2020;
-            1 << (letters.wrapping_mul(0x9E37_79B1) >> 26)
-        }
-        // Such as `to` and `id`.
-        [first, last] if first.is_ascii_graphic() && last.is_ascii_graphic() => 1,
-        [only] if only.is_ascii_graphic() => 1,
-        _ => u64::MAX,
+    let bytes = name.as_bytes();
+    let Some((&first, &last)) = bytes.first().zip(bytes.last()) else { return u64::MAX };
+    if !first.is_ascii_graphic() || !last.is_ascii_graphic() || !name.is_ascii() {
+        return u64::MAX;
     }
+    let letters = u32::from_le_bytes([first, bytes[bytes.len() / 2], last, bytes.len() as u8]) | 0x20_2020;
+    1 << (letters.wrapping_mul(0x9E37_79B1) >> 26)
 }
 
 fn raw(json: &str) -> Option<&RawValue> {
@@ -183,9 +230,16 @@ fn push(text: &mut String, (name, json): (&str, &str)) {
         let old = std::mem::replace(text, String::with_capacity(needed.next_multiple_of(GROWTH_BYTES)));
         text.push_str(&old);
     }
-    text.extend([name.len(), json.len() / BASE, json.len() % BASE].map(|digit| char::from(digit as u8)));
+    push_lengths(text, name.len(), json.len());
     text.push_str(name);
     text.push_str(json);
+}
+
+#[inline(always)]
+fn push_lengths(text: &mut String, of_name: usize, of_json: usize) {
+    for digit in [of_name, of_json / BASE, of_json] {
+        text.push(char::from((digit % BASE) as u8));
+    }
 }
 
 #[cfg(test)]

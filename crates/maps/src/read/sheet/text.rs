@@ -29,7 +29,7 @@ pub fn read(bytes: &[u8], sheet: &mut Sheet, budget: &Budget) -> Result<(), Impo
     let count = |marks: &[u8]| {
         bytes
             .par_chunks(1 << 20)
-            .map(|some| some.iter().filter(|byte| marks.contains(byte)).count())
+            .map(|some| marks.iter().map(|&mark| memchr::memchr_iter(mark, some).count()).sum::<usize>())
             .sum::<usize>()
     };
     budget.spend(12 * bytes.len() + 80 * count(b",;\t") + 500 * count(b"\n").max(count(b"\r")))?;

@@ -142,9 +142,9 @@ impl<'a> Table<'a> {
     pub fn fields(&self, row: &Row) -> Fields {
         let cells = self.headings.iter().zip(0..).map(|(heading, place)| (heading, row.text(place)));
         let of_sheet = || {
-            cells
-                .filter(|(_, text)| !text.is_empty())
-                .fold(Fields::default(), |all, (name, text)| all.with(name, text))
+            let cells = cells.filter(|(_, text)| !text.is_empty());
+            let room = Fields::with_room_for(cells.clone().map(|(name, text)| name.len() + text.len()));
+            cells.fold(room, |all, (name, text)| all.with_text(name, text))
         };
         row.attributes.as_ref().map_or_else(of_sheet, Attributes::fields)
     }

@@ -1,8 +1,10 @@
 //! The spots that a site's straight drops lead to. What is allowed is decided first, and only then are the nearest kept.
 
 mod doors;
+mod nearby;
 mod slanting;
 
+use self::nearby::Nearby;
 use super::chains::Tracing;
 use super::neighbours::Neighbours;
 use super::pieces::{Piece, SAME_METRES};
@@ -27,6 +29,8 @@ const OWN_METRES: f64 = 1.0;
 const FRONT_METRES: f64 = 25.0;
 /// A further drop to a road ends this many times its length from the others. So a street corner gets none, and a hairpin does.
 const APART: f64 = 1.5;
+/// That a site looks at.
+const USUAL_ROADS: usize = 14;
 
 #[derive(Clone, Copy)]
 pub struct Drops<'a> {
@@ -252,18 +256,42 @@ impl Drops<'_> {
         let (streets, way) = (self.streets, |piece: &Piece| &self.streets.ways[piece.way]);
         let is_open =
             |piece: &Piece| way(piece).role == role && way(piece).level.is_on_ground && is_wanted(piece);
-        let all = streets.approaches(at, most, is_open)?;
-        let (mut straight, mut slanting) = (all.iter().copied().peekable(), Vec::<Foot>::new());
+        let mut all = Nearby::new(streets, at, most, is_open)?;
+        let (mut next, mut slanting) = (0, Vec::<Foot>::new());
         let (mut chosen, mut counts) = (Vec::<Foot>::new(), HashMap::default());
-        let (mut done, mut passed) = (HashSet::default(), HashSet::default());
         let (is_alone, few) = (few.is_none(), few.unwrap_or(1));
+        let roads = if is_alone { 0 } else { USUAL_ROADS };
+        let mut done = HashSet::with_capacity_and_hasher(roads, Default::default());
+        let mut passed = HashSet::with_capacity_and_hasher(2 * roads, Default::default());
         loop {
+            if next == all.known().len() {
+                let are_full =
+                    slanting.is_empty() && !chosen.is_empty() && counts.values().all(|&count| count == few);
+                let last = chosen
+                    .last()
+                    .map(|own| streets.pieces[own.spot.piece].cluster)
+                    .filter(|own| counts.contains_key(own));
+                if are_full
+                    && all.are_the_rest(|piece| {
+                        Some(piece.cluster) == last || counts.contains_key(&piece.cluster)
+                    })
+                {
+                    return Ok(chosen);
+                }
+                all.widen();
+            }
+            let straight = all.known().get(next).copied();
             // Of two that are as near, one that slants comes later.
-            let other = slanting.pop_if(|own| straight.peek().is_none_or(|next| own.metres < next.metres));
-            let approach =
-                other.map(|Foot { segment, share, metres, .. }| Approach { segment, share, metres });
-            let Some(approach) = approach.or_else(|| straight.next()) else { break };
-            let piece = streets.piece_of(approach.segment);
+            let other = slanting.pop_if(|own| straight.is_none_or(|next| own.metres < next.metres));
+            let approach = other.map(|Foot { segment, share, metres, .. }| Approach {
+                segment,
+                piece: streets.legs.all[segment].piece,
+                share,
+                metres,
+            });
+            let Some(approach) = approach.or(straight) else { break };
+            next += usize::from(other.is_none());
+            let piece = &streets.pieces[approach.piece];
             let count = counts.entry(piece.cluster).or_insert(0);
             if *count == few
                 || done.contains(&piece.whole.0)
@@ -304,10 +332,11 @@ impl Drops<'_> {
             passed.extend(piece.whole.1.map(|end| (end, price)));
         }
         // A road that bends round the site gets the drops that are left over, and so crowds out no other.
+        let all = all.known();
         for (rank, &approach) in
             all.iter().enumerate().filter(|_| streets.tracing == Tracing::ByShape && few > 1)
         {
-            let cluster = streets.piece_of(approach.segment).cluster;
+            let cluster = streets.pieces[approach.piece].cluster;
             if let Some(count) = counts.get_mut(&cluster).filter(|count| **count < few)
                 && let foot = streets.land(approach)
                 && (role == Role::Road || streets.way_of(foot.spot.piece).price > 0.0)

@@ -60,7 +60,7 @@ impl Columns {
     }
 
     pub fn cells<'r>(&self, row: &'r Row) -> Vec<Option<Cow<'r, str>>> {
-        let (mut cells, mut others) = (vec![None; self.headings.len()], IndexMap::new());
+        let (mut cells, mut others) = (vec![None; self.headings.len()], IndexMap::<_, _, Hasher>::default());
         let mut next = 0;
         for (name, value) in row.fields.unparsed() {
             // Fields nearly always come in the columns' order.

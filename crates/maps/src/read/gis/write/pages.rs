@@ -75,9 +75,11 @@ impl Record {
 }
 
 /// Of up to 56 bits.
+#[inline]
 fn add_varint(out: &mut Vec<u8>, value: u64) {
-    let groups = (value | 1).ilog2() / 7;
-    out.extend((1..=groups).rev().map(|group| (value >> (7 * group)) as u8 | 0x80));
+    if value >= 0x80 {
+        (1..value.ilog2() / 7 + 1).rev().for_each(|group| out.push((value >> (7 * group)) as u8 | 0x80));
+    }
     out.push(value as u8 & 0x7f);
 }
 

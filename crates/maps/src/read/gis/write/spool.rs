@@ -17,6 +17,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 const KEYS_PER_SLAB: u32 = 1 << 19;
 /// Enough to pack well, and few enough for every thread to have some of a slab's.
 const ROWS_PER_BUNDLE: usize = 2048;
+const USUAL_ROW_BYTES: usize = 256;
 const LEVEL: i32 = 1;
 const OWN: &str = "it was packed by this process";
 
@@ -38,7 +39,8 @@ struct Bundle {
 /// Each row's fields, with something more of it.
 pub fn pack_fields<'a, T: Serialize>(rows: impl Iterator<Item = (T, &'a Fields)>) -> io::Result<Vec<u8>> {
     let listed = Vec::from_iter(rows.map(|(more, fields)| (more, &fields.0)));
-    zstd::bulk::compress(&postcard::to_stdvec(&listed).map_err(io::Error::other)?, LEVEL)
+    let bytes = Vec::with_capacity(listed.len() * USUAL_ROW_BYTES);
+    zstd::bulk::compress(&postcard::to_io(&listed, bytes).map_err(io::Error::other)?, LEVEL)
 }
 
 pub fn unpack_fields<T: DeserializeOwned>(
@@ -55,7 +57,8 @@ impl Bundle {
         let befores = [0].iter().chain(keys);
         let listed = keys.iter().zip(befores).zip(rows);
         let listed = listed.map(|((key, before), row)| ((key - before, row.polyline.len()), &row.fields));
-        let points = Vec::from_iter((0..).zip(rows.iter().flat_map(|row| row.polyline.iter().copied())));
+        let mut points = Vec::with_capacity(rows.iter().map(|row| row.polyline.len()).sum());
+        rows.iter().for_each(|row| points.extend((points.len() as u32..).zip(row.polyline.iter().copied())));
         Ok(Self {
             first_key: keys[0],
             count: rows.len(),
