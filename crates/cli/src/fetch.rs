@@ -53,6 +53,7 @@ impl Fetch<'_> {
         let started = Some(&file).filter(|own| !steiner::format::start::split(own).0.is_empty()).cloned();
         let country = self.files.country(file)?;
         if self.waits {
+            country.look_ahead();
             self.answer(false).await?;
         }
         let (packed, file) =

@@ -2,6 +2,7 @@
 
 use geo::line_intersection::{LineIntersection, line_intersection};
 use geo::{Bearing, Distance, Geodesic, Haversine, LineLocatePoint};
+use std::cell::Cell;
 
 /// Longitude and latitude in degrees, in GeoJSON's order.
 pub type Position = [f64; 2];
@@ -123,8 +124,18 @@ pub struct Plane {
 impl Plane {
     pub fn at(centre @ [_, latitude]: Position) -> Self {
         const STEP: f64 = 1e-3;
-        let steps = [[STEP, latitude], [0.0, latitude - STEP.copysign(latitude)]];
-        Self { centre, metres_per_degree: steps.map(|step| metres([0.0, latitude], step) / STEP) }
+        const REMEMBERED: usize = 1 << 10;
+        // It takes two geodesics, and a building's doors, or the sites within a reach, are asked about again and again.
+        thread_local!(static KNOWN: Box<[Cell<(f64, [f64; 2])>]> = vec![Cell::new((f64::NAN, [0.0; 2])); REMEMBERED].into());
+        let place = latitude.to_bits().wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - REMEMBERED.ilog2());
+        KNOWN.with(|all| {
+            let known = &all[place as usize];
+            if known.get().0 != latitude || latitude == 0.0 {
+                let steps = [[STEP, latitude], [0.0, latitude - STEP.copysign(latitude)]];
+                known.set((latitude, steps.map(|step| metres([0.0, latitude], step) / STEP)));
+            }
+            Self { centre, metres_per_degree: known.get().1 }
+        })
     }
 
     pub fn flat(&self, position: Position) -> geo::Coord {

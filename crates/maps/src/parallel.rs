@@ -3,7 +3,9 @@
 use crate::hashing::{HashMap, Hasher};
 use rayon::prelude::*;
 use std::hash::{BuildHasher, Hash};
+use std::mem::MaybeUninit;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const ITEMS_AHEAD_PER_THREAD: usize = 1024;
 const ITEMS_PER_CHUNK: usize = 1024;
@@ -21,14 +23,35 @@ pub fn in_order<'a, I: Sync, T: Send>(
 pub fn pipe<'a, I: Sync, T: Send, E>(
     items: &'a [I],
     work: impl Fn(&'a I) -> T + Sync,
+    take: impl FnMut(&'a I, T) -> Result<(), E>,
+) -> Result<(), E> {
+    pipe_within(batch_size(), items, work, take)
+}
+
+/// The same for the [ranges](in_ranges) of so many items.
+pub fn pipe_ranges<T: Send, E>(
+    count: usize,
+    work: impl Fn(Range<usize>) -> T + Sync,
+    mut take: impl FnMut(T) -> Result<(), E>,
+) -> Result<(), E> {
+    let firsts = Vec::from_iter((0..count).step_by(ITEMS_PER_CHUNK));
+    let work = |&first: &usize| work(first..count.min(first + ITEMS_PER_CHUNK));
+    pipe_within(ahead(CHUNKS_AHEAD_PER_THREAD), &firsts, work, |_, own| take(own))
+}
+
+/// The `most` are held at once.
+fn pipe_within<'a, I: Sync, T: Send, E>(
+    most: usize,
+    items: &'a [I],
+    work: impl Fn(&'a I) -> T + Sync,
     mut take: impl FnMut(&'a I, T) -> Result<(), E>,
 ) -> Result<(), E> {
-    if rayon::current_num_threads() == 1 {
+    if rayon::current_num_threads() == 1 || items.len() == 1 {
         return items.iter().try_for_each(|item| take(item, work(item)));
     }
     let mut last: (&[I], Vec<T>) = Default::default();
     // Two are held at once, and no budget counts what is made ahead.
-    for batch in items.chunks(batch_size().div_ceil(2)).chain([&items[..0]]) {
+    for batch in items.chunks(most.div_ceil(2)).chain([&items[..0]]) {
         let mut made = Vec::new();
         rayon::in_place_scope(|scope| {
             scope.spawn(|_| made.par_extend(batch.par_iter().map(&work)));
@@ -44,9 +67,18 @@ pub fn try_in_order<'a, I: Sync, T: Send, E: Send>(
     items: &'a [I],
     work: impl Fn(&'a I) -> Result<T, E> + Sync,
 ) -> impl Iterator<Item = Result<T, E>> {
-    batches(items).flat_map(move |batch| match batch.par_iter().map(&work).collect::<Result<Vec<_>, _>>() {
-        Ok(all) => all.into_iter().map(Ok).collect(),
-        Err(error) => vec![Err(error)],
+    batches(items).flat_map(move |batch| {
+        let has_failed = AtomicBool::new(false);
+        let make = |item| {
+            (!has_failed.load(Relaxed)).then(|| work(item).inspect_err(|_| has_failed.store(true, Relaxed)))
+        };
+        let all = Vec::from_par_iter(batch.par_iter().map(make));
+        let has_failed = has_failed.into_inner();
+        all.into_iter().flatten().filter(move |own| own.is_err() == has_failed).take(if has_failed {
+            1
+        } else {
+            usize::MAX
+        })
     })
 }
 
@@ -94,6 +126,15 @@ pub fn firsts<K: Hash + Eq>(count: usize, key: impl Fn(usize) -> Option<K> + Syn
 pub fn retain<T: Sync>(items: &mut Vec<T>, keep: impl Fn(&T) -> bool + Sync) {
     let mut are_kept = Vec::from_par_iter(items.par_iter().map(&keep)).into_iter();
     items.retain(|_| are_kept.next() == Some(true));
+}
+
+/// Makes room for so many more. All threads touch it first, since the kernel takes longer over a fresh page than one thread does to fill it.
+pub fn make_room<T: Send>(items: &mut Vec<T>, more: usize) {
+    const PAGE_BYTES: usize = 4096;
+    items.reserve_exact(more);
+    let each = (PAGE_BYTES / size_of::<T>()).max(1);
+    let pages = items.spare_capacity_mut()[..more].par_chunks_mut(each).with_min_len(ITEMS_PER_CHUNK / 2);
+    pages.for_each(|page| page[0] = MaybeUninit::zeroed());
 }
 
 pub fn reverse<T: Send>(items: &mut [T]) {

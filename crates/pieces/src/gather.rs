@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 /// So many pieces for each thread are held beside the list.
-const PIECES_EACH: usize = 2;
+const PIECES_EACH: usize = 4;
 const ITEMS_PER_CHUNK: usize = 1 << 15;
 
 /// Puts what `read` gives for each piece into the list, by its numbers. Those must rise within a piece, and any beyond the list are dropped.

@@ -3,6 +3,7 @@
 use crate::disjoint_sets::DisjointSets;
 use rayon::prelude::*;
 use search::Cost;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 pub type Vertex = u32;
@@ -125,8 +126,13 @@ impl Graph {
             roles[terminal as usize] = Role::Terminal;
         }
         let mut first = vec![0u32; vertices + 1];
-        for end in edges.iter().flat_map(|edge| edge.ends) {
-            first[end as usize + 1] += 1;
+        if threads == 1 {
+            edges.iter().flat_map(|edge| edge.ends).for_each(|end| first[end as usize + 1] += 1);
+        } else {
+            let counts = crate::lists::mapped(true, vertices + 1, |_| AtomicU32::new(0));
+            let ends = edges.par_iter().flat_map_iter(|edge| edge.ends);
+            ends.for_each(|end| _ = counts[end as usize + 1].fetch_add(1, Relaxed));
+            first = counts.into_iter().map(AtomicU32::into_inner).collect();
         }
         for vertex in 0..vertices {
             first[vertex + 1] += first[vertex];

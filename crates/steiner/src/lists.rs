@@ -16,7 +16,7 @@ pub fn listed<T: Copy + Send + Sync>(
         list(range, &mut own);
         own
     };
-    if !is_large {
+    if !is_large || count <= CHUNK {
         return of(0..count);
     }
     let (mut all, chunks) = (Vec::new(), Vec::from_iter((0..count).step_by(CHUNK)));

@@ -67,7 +67,11 @@ pub fn run(args: Args) -> Result<Exit> {
     );
     let answer = answer.and_then(|own| own.map_or_else(|| unnamed(&given, &input), |own| Ok(Some(own))));
     let answer = answer.with_context(|| fault(&args, &given))?.with_context(|| fault(&args, &given))?;
-    let (atlas, files) = (atlas?, &args.plan_files);
+    let (mut atlas, files) = (atlas?, &args.plan_files);
+    // The checker has passed the answer, and needs the file no more.
+    if let Some(Map::Whole(_, file)) = &mut atlas {
+        *file = Vec::new();
+    }
     maps::drop_aside(input);
     let draw = atlas.as_ref().map(|map| || map.draw_passed(&answer, files.needs_rows()));
     files.deliver_with(atlas.as_ref().is_some_and(Map::is_of_roads), draw, &answer, args.json)?;

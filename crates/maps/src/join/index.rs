@@ -61,8 +61,16 @@ pub(super) struct Glance<T> {
 impl<T: Copy + Send + Sync> Index<T> {
     /// Each leads the short way round, so its box may pass the date line.
     pub fn new(segments: impl Iterator<Item = ([Position; 2], T)>) -> Self {
-        let entry = |([from, to], item): ([Position; 2], T)| (sides([from, earth::beside(from, to)]), item);
-        let tree = Tree::new(&Vec::from_iter(segments.map(entry)));
+        let segments = Vec::from_iter(segments);
+        Self::of(segments.len(), |place| segments[place])
+    }
+
+    /// The same of so many, which all threads fetch.
+    pub fn of(count: usize, segment: impl Fn(usize) -> ([Position; 2], T) + Sync) -> Self {
+        let tree = Tree::new(count, |place| {
+            let ([from, to], item) = segment(place);
+            (sides([from, earth::beside(from, to)]), item)
+        });
         Self {
             bounds: tree.bounds(),
             tree,

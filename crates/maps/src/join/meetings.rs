@@ -9,6 +9,7 @@ use crate::parallel::{drop_aside, firsts, in_order, retain};
 use disjoint::DisjointSet;
 use geo::LineLocatePoint;
 use rayon::prelude::*;
+use steiner::lists::listed;
 
 /// Lines that lie on one another are all cut by all that lies on them. Beyond this many cuts, and one for each
 /// position given, the graph would outgrow its file.
@@ -99,11 +100,14 @@ pub fn find(
     reach: f64,
 ) -> Result<Meetings, Crowded> {
     let mut meetings = Meetings::new(lines, forbidden, points);
-    let segments = meetings.lines.iter().enumerate().flat_map(|(line, vertices)| {
-        let ends = |pair: &[Vertex]| [pair[0], pair[1]].map(|vertex| meetings.positions[vertex.place]);
-        vertices.windows(2).map(ends).zip((0..).map(move |start| (line, start)))
+    let all = listed(true, meetings.lines.len(), |lines, all| {
+        for (line, vertices) in lines.map(|line| (line, &meetings.lines[line])) {
+            let ends = |pair: &[Vertex]| [pair[0], pair[1]].map(|vertex| meetings.positions[vertex.place]);
+            all.extend(vertices.windows(2).map(ends).zip((0..).map(|start| (line, start))));
+        }
     });
-    let segments = Index::new(segments);
+    let segments = Index::of(all.len(), |place| all[place]);
+    drop(all);
     let mut probes: Vec<_> = meetings.lines.iter().flat_map(|line| ends(line)).collect();
     probes.extend(0..meetings.point_at.len());
     probes.par_sort_unstable();
@@ -176,10 +180,17 @@ impl Meetings {
     fn new(lines: &[Line], forbidden: &[Line], points: &[Position]) -> Self {
         let (mut this, flyovers) = (Self::default(), flyovers(lines.iter().chain(forbidden)));
         // Each position that is given, with its level and its storey.
-        let of_lines = lines.par_iter().flat_map_iter(|line| {
-            line.positions.iter().copied().zip(storeys(line)).map(|(at, storey)| (at, line.level, storey))
+        let given = listed(true, points.len() + lines.len(), |numbers, given| {
+            for number in numbers {
+                let Some(line) = number.checked_sub(points.len()).map(|line| &lines[line]) else {
+                    given.push((points[number], 0, 0));
+                    continue;
+                };
+                given.extend(
+                    line.positions.iter().zip(storeys(line)).map(|(&at, storey)| (at, line.level, storey)),
+                );
+            }
         });
-        let given = Vec::from_par_iter(points.par_iter().map(|&at| (at, 0, 0)).chain(of_lines));
         let apart = |&(at, level, storey): &(Position, i8, u32)| {
             let is_over = level != 0 && storey == 0 && flyovers.contains(&(key(at), level));
             // What has no storey there meets the first.

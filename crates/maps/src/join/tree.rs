@@ -58,12 +58,12 @@ pub fn sides([one, other]: [Position; 2]) -> Sides {
 }
 
 impl<T: Copy + Send + Sync> Tree<T> {
-    pub fn new(entries: &[(Sides, T)]) -> Self {
-        let all = entries.par_iter().with_min_len(LEAST_FOR_A_THREAD).enumerate();
+    pub fn new(count: usize, entry: impl Fn(usize) -> (Sides, T) + Sync) -> Self {
+        let all = (0..count).into_par_iter().with_min_len(LEAST_FOR_A_THREAD);
         let mut order =
-            Vec::from_par_iter(all.map(|(place, own)| (own.0.map(|side| side as f32), place as u32)));
+            Vec::from_par_iter(all.map(|place| (entry(place).0.map(|side| side as f32), place as u32)));
         arrange(&mut order);
-        let leaf = |some: &[(_, u32)]| Node::of(some.iter().map(|own| entries[own.1 as usize].0));
+        let leaf = |some: &[(_, u32)]| Node::of(some.iter().map(|own| entry(own.1 as usize).0));
         let mut levels =
             vec![Vec::from_par_iter(order.par_chunks(FANOUT).with_min_len(LEAST_FOR_A_THREAD).map(leaf))];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
@@ -71,7 +71,7 @@ impl<T: Copy + Send + Sync> Tree<T> {
             levels.push(parents.map(|some| Node::of(some.iter().map(Node::bounds))).collect());
         }
         let items =
-            order.par_iter().with_min_len(LEAST_FOR_A_THREAD).map(|own| (own.1, entries[own.1 as usize].1));
+            order.par_iter().with_min_len(LEAST_FOR_A_THREAD).map(|own| (own.1, entry(own.1 as usize).1));
         Self { levels, items: items.collect() }
     }
 

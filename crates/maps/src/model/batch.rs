@@ -82,7 +82,7 @@ impl<'b, 'a> Batch<'b, 'a> {
     }
 
     /// All at the point of this one, which is the first.
-    fn parties(&self, site: usize) -> Vec<usize> {
+    fn parties(&self, site: usize) -> smallvec::SmallVec<[usize; 2]> {
         [site].iter().chain(self.given.others.get(&site).into_iter().flatten()).copied().collect()
     }
 

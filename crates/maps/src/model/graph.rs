@@ -6,6 +6,7 @@ use super::draft::Draft;
 use super::legend::{Entry, Stretch};
 use crate::budget::Stage;
 use crate::hashing::HashMap;
+use crate::parallel::make_room;
 use crate::price::role::Role;
 use crate::price::row::LINK;
 use crate::roads::access::Access;
@@ -83,6 +84,8 @@ impl<'a> Graph<'a> {
             Ok((batch.made, counts))
         };
         let mut counts = Vec::with_capacity(used.len());
+        make_room(&mut whole.draft.edges, used.par_iter().map(|&piece| 1 + streets.count_cuts(piece)).sum());
+        make_room(&mut whole.draft.legend, ways.len());
         let batches = Vec::from_iter(ways.chunks(ITEMS_PER_BATCH));
         let mut done = 0;
         budget.pipe(&batches, of_ways, |some, (mut made, mut own)| {
@@ -146,6 +149,8 @@ impl<'a> Graph<'a> {
             }
             Ok((batch.made, crossings))
         };
+        make_room(&mut whole.draft.edges, served.par_iter().map(|own| own.1.drops.len()).sum());
+        make_room(&mut whole.draft.legend, served.par_iter().filter(|own| !own.1.drops.is_empty()).count());
         let (starts, mut crossings) =
             (Vec::from_iter((0..served.len()).step_by(ITEMS_PER_BATCH)), HashMap::default());
         budget.pipe(&starts, of_sites, |&start, (made, own)| {

@@ -18,6 +18,8 @@ pub struct InPieces<'a> {
     draft: &'a Draft,
     /// The finest place that any cost or prize needs, as a reader of the text would find it.
     scale: Scale,
+    /// Most vertices come after it.
+    last_site: Option<&'a usize>,
 }
 
 impl<'a> InPieces<'a> {
@@ -32,6 +34,7 @@ impl<'a> InPieces<'a> {
         let finest = draft.edges.par_iter().map(|edge| draft.amount(&edge.cost).places()).max();
         let own = Self {
             draft,
+            last_site: draft.demands.keys().next_back(),
             scale: Scale { places: prizes().map(Amount::places).chain(finest).max().unwrap_or(0) },
         };
         let head = draft
@@ -104,11 +107,16 @@ impl<'a> InPieces<'a> {
 
     fn site(&self, vertex: u32) -> Option<pieces::Site> {
         let (draft, own) = (self.draft, &(vertex as usize));
-        let demand = draft.demands.get(own).map(|demand| match demand {
-            Demand::Required => pieces::Demand::Required,
-            Demand::Prize(prize) => pieces::Demand::Prize(self.units(prize).expect("every prize fits")),
-            Demand::Root => pieces::Demand::Root,
-        });
+        let demand =
+            (Some(own) <= self.last_site).then(|| draft.demands.get(own)).flatten().map(
+                |demand| match demand {
+                    Demand::Required => pieces::Demand::Required,
+                    Demand::Prize(prize) => {
+                        pieces::Demand::Prize(self.units(prize).expect("every prize fits"))
+                    }
+                    Demand::Root => pieces::Demand::Root,
+                },
+            );
         let (is_group, is_protected) = (draft.groups.contains(own), draft.protected.contains(own));
         let allowance = draft.routes.as_ref().and_then(|routes| routes.allowances.get(own).copied());
         let gate = draft.terms.gates.get(own).or(draft.terms.yards.get(own)).map(|&gate| gate as u32);

@@ -21,7 +21,7 @@ use rayon::prelude::*;
 use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use steiner::Instance;
 use steiner::format::{Amount, start};
 
@@ -35,6 +35,7 @@ pub struct Country {
     file: Vec<u8>,
     hash: String,
     detail: Detail,
+    zeros: OnceLock<usize>,
 }
 
 /// An answer's edges, found in a country.
@@ -64,7 +65,7 @@ impl Country {
         if detail.equipment.is_some() && (0..own.pieces()).into_par_iter().any(has_rings) {
             return Err(fault(equipment::NOT_ON_RINGS));
         }
-        Ok(Self { hash: own.short_hash(), file, detail })
+        Ok(Self { hash: own.short_hash(), file, detail, zeros: OnceLock::new() })
     }
 
     /// Of any file in pieces.
@@ -123,6 +124,28 @@ impl Country {
         Builder::of_sites(&File::open(start::split(file).1).map_err(fault)?).map_err(fault)
     }
 
+    /// Does what rests on no answer, for a caller that must wait for one anyway.
+    pub fn look_ahead(&self) {
+        self.zeros();
+    }
+
+    /// See [`Atlas::zeros`].
+    fn zeros(&self) -> usize {
+        if let Some(&zeros) = self.zeros.get() {
+            return zeros;
+        }
+        let Ok(file) = File::open(&self.file) else { return 0 };
+        let of_piece = |piece| {
+            let legend = file.legend(piece).unwrap_or_default();
+            let marked = memchr::memmem::Finder::new(r##""id":"#"##);
+            marked.find(&legend.text)?;
+            let lines = legend.lines().filter(|own| marked.find(own.1).is_some());
+            lines.filter_map(|own| Entry::of_line(own.1)).map(|own| zeros_beside(&own)).max()
+        };
+        let zeros = (0..=file.pieces()).into_par_iter().filter_map(of_piece).max().unwrap_or(0);
+        *self.zeros.get_or_init(|| zeros)
+    }
+
     /// `None` for a plan that only the whole can tell: one with no exchange, with phases, rings or forced routes, or with nothing dug.
     pub fn lay(&self, answer: &Passed) -> Option<Laying<'_>> {
         let edges = answer.edges()?;
@@ -146,14 +169,7 @@ impl Country {
         let mut frame =
             Atlas::of(nothing, Lineage::of_hash(&self.file, &self.hash), entries.into_iter(), || false);
         let division = Division::of(&file, edges, frame.recipe.as_ref()?.has_fees())?;
-        let zeros = |piece| {
-            let legend = file.legend(piece).unwrap_or_default();
-            let marked = memchr::memmem::Finder::new(r##""id":"#"##);
-            marked.find(&legend.text)?;
-            let lines = legend.lines().filter(|own| marked.find(own.1).is_some());
-            lines.filter_map(|own| Entry::of_line(own.1)).map(|own| zeros_beside(&own)).max()
-        };
-        frame.zeros = (0..=file.pieces()).into_par_iter().filter_map(zeros).max().unwrap_or(0);
+        frame.zeros = self.zeros();
         Some(Laying { file, division, frame: frame.in_detail(self.detail.clone()), tips })
     }
 }

@@ -68,10 +68,11 @@ impl Digest {
         rows: impl ParallelIterator<Item = &'a Row>,
         spell: impl Fn(&Row, &mut Line) + Sync + Send,
     ) {
-        self.0.par_extend(rows.map_init(Line::default, |line, row| {
+        let digests = rows.map_init(Line::default, |line, row| {
             spell(row, line);
             line.digest()
-        }));
+        });
+        steiner::lists::append(&mut self.0, &Vec::from_iter(digests.collect_vec_list()));
     }
 
     fn add_rows(&mut self, rows: &[Row], figures: fn(&Row, &mut Line)) {

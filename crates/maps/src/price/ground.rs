@@ -116,6 +116,7 @@ pub fn shadow_over(
     sides: &[[Position; 2]],
     clearance: f64,
 ) -> Option<[f64; 2]> {
+    sides.first()?;
     let plane = Plane::at(from);
     let ends = segment.map(|end| plane.flat(end));
     let margin = CLEAR_METRES / (ends[1].x - ends[0].x).hypot(ends[1].y - ends[0].y);

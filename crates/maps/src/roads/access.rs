@@ -11,6 +11,7 @@ use super::{halves, links};
 use crate::budget::Stage;
 use crate::earth::{Plane, Position};
 use crate::join::{Index, TOUCH_METRES};
+use crate::parallel::make_room;
 use crate::price::ground::Ground;
 use crate::price::role::Role;
 use crate::read::place::Place;
@@ -101,9 +102,9 @@ pub fn find<'a>(
     for some in all.chunks_mut(SITES_PER_CUT) {
         budget.go_on()?;
         budget.tell(Stage::Cuts, access.len(), points.len());
-        streets.cut_all(&Vec::from_par_iter(
-            some.par_iter().flat_map_iter(|taps| taps.drops().chain(taps.rim.iter().copied())),
-        ));
+        streets.cut_all(&steiner::lists::listed(true, some.len(), |sites, spots| {
+            some[sites].iter().for_each(|taps| spots.extend(taps.drops().chain(taps.rim.iter().copied())))
+        }));
         access.par_extend(some.par_iter_mut().map(|taps| taps.take_access(streets)));
     }
     Ok(access)
@@ -176,7 +177,8 @@ fn search(
         _ => Vec::new(),
     };
     let parts = nets.iter().chain(&beyond).flatten().copied().collect();
-    let mut all = Vec::with_capacity(sites.len());
+    let mut all = Vec::new();
+    make_room(&mut all, sites.len());
     let tap = |(number, site): (usize, &Point)| {
         let mut taps = Taps::of(Vec::new());
         if let Some(at) = site.wanted().filter(|_| !site.is_source()) {

@@ -17,6 +17,7 @@ use disjoint::DisjointSet;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, RangeInclusive};
+use steiner::lists::listed;
 
 const BYTES_PER_FINDING: usize = 600;
 const PIECES_PER_CHUNK: usize = 1024;
@@ -52,10 +53,11 @@ impl Streets {
         }
         let legs = Legs::new(&wholes, &pieces, &ways, tracing);
         drop(wholes);
-        let side = |(leg, segment): (&Leg, u32)| {
-            (leg.ends, Side { segment, piece: leg.piece as u32, ends: leg.ends })
+        let side = |segment: usize| {
+            let Leg { ends, piece, .. } = legs.all[segment];
+            (ends, Side { segment: segment as u32, piece: piece as u32, ends })
         };
-        let index = Index::new(legs.all.iter().zip(0..).map(side)).for_wide_searches();
+        let index = Index::of(legs.all.len(), side).for_wide_searches();
         let roles = [Role::Road, Role::Existing, Role::ExistingDrop].into_iter();
         let roles = roles.filter(|&role| ways.iter().any(|way| way.role == role)).collect();
         let cuts = vec![Vec::new(); pieces.len()];
@@ -92,11 +94,14 @@ impl Streets {
         budget.spend(join::bytes_of_cuts(lines.iter().map(|line| line.positions.len()).sum(), 0))?;
         let mut joined = join::join(&lines, &forbidden, &[], 0.0)?;
         // Existing cable runs along the roads, so its meetings with them are no news.
-        let roads = lines.iter().zip(&way_of_line).filter(|(_, way)| ways[**way].role == Role::Road);
-        let ends = roads.flat_map(|(line, _)| [line.positions.first(), line.positions.last()]).flatten();
-        let road_ends: HashSet<_> = ends.map(|at| at.map(f64::to_bits)).collect();
-        joined.touches.retain(|gap| road_ends.contains(&gap.at.map(f64::to_bits)));
-        drop_aside((lines, forbidden, road_ends));
+        let key = |at: &Position| at.map(f64::to_bits);
+        let touched = HashSet::from_iter(joined.touches.iter().map(|gap| key(&gap.at)));
+        let roads = lines.par_iter().zip(&way_of_line).filter(|(_, way)| ways[**way].role == Role::Road);
+        let ends =
+            roads.flat_map_iter(|(line, _)| line.positions.first().into_iter().chain(line.positions.last()));
+        let road_ends = HashSet::from_par_iter(ends.map(key).filter(|own| touched.contains(own)));
+        joined.touches.retain(|gap| road_ends.contains(&key(&gap.at)));
+        drop_aside((lines, forbidden));
         budget.spend(BYTES_PER_FINDING * (joined.touches.len() + joined.crossings.found.len()))?;
         let nodes = std::mem::take(&mut joined.nodes);
         let piece = |join::Piece { line, ends, bends, .. }| {
@@ -276,10 +281,11 @@ impl Streets {
 
     /// As if each were [cut](Self::cut) in turn.
     pub fn cut_all(&mut self, spots: &[Spot]) {
-        let key = |(turn, &spot): (usize, &Spot)| {
+        let key = |turn: usize| {
+            let spot = spots[turn];
             self.node_at(spot).is_none().then(|| (spot.piece, centimetres(spot.along), turn))
         };
-        let mut new = Vec::from_par_iter(spots.par_iter().enumerate().filter_map(key));
+        let mut new = listed(true, spots.len(), |turns, new| new.extend(turns.filter_map(key)));
         new.par_sort_unstable();
         new.dedup_by_key(|&mut (piece, along, _)| (piece, along));
         let mut turns = Vec::from_par_iter(new.par_iter().map(|own| own.2));
@@ -316,6 +322,10 @@ impl Streets {
         let first = (*span.start() <= SAME_METRES).then_some((from, 0.0));
         let last = (*span.end() >= metres - SAME_METRES).then_some((to, metres));
         first.into_iter().chain(cuts.map(|&(along, node)| (node, along as f64 / 100.0))).chain(last)
+    }
+
+    pub fn count_cuts(&self, piece: usize) -> usize {
+        self.cuts[piece].len()
     }
 
     /// Each piece, with each node that it was cut at.

@@ -119,6 +119,9 @@ async fn pack(state: &State, text: Vec<u8>, room: &mut Room) -> Outcome<Bytes> {
     state.offload(pack).await
 }
 
+/// The library keeps no file that is large for its peer. If the job is acknowledged at once, its worker would parse it again.
+const UNTIL_A_WORKER_BEGINS: Duration = Duration::from_secs(2);
+
 /// A large file takes minutes to reach a second site. A client that was refused meanwhile would send it to each peer in
 /// turn, and each would parse it. So it is kept waiting, for as long as a quorum answers.
 async fn acknowledge(
@@ -132,7 +135,13 @@ async fn acknowledge(
         Instant::now() + Duration::from_secs_f64(file.len() as f64 / SLOWEST_COPY_BYTES_PER_SECOND);
     let view = loop {
         let outcome = answer::view(state, Request::SubmitHashed(spec.clone().into(), file.clone())).await;
-        parsed.take().into_iter().for_each(|parsed| drop(tokio::task::spawn_blocking(|| drop(parsed))));
+        if let Some(parsed) = parsed.take() {
+            let held = if spec.options.needs.is_large() { UNTIL_A_WORKER_BEGINS } else { Duration::ZERO };
+            tokio::spawn(async move {
+                tokio::time::sleep(held).await;
+                tokio::task::spawn_blocking(|| drop(parsed));
+            });
+        }
         let may_be_copying = matches!(&outcome, Err(Refusal(error)) if error.kind == ErrorKind::Unavailable)
             && spec.options.needs.is_large()
             && Instant::now() < deadline;

@@ -3,10 +3,11 @@
 
 use crate::graph::{Edge, EdgeId, Graph, Vertex, capped_sum};
 use crate::heuristic::Tree;
+use crate::lists::{append, mapped};
 use rayon::prelude::*;
 use search::Cost;
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 const NONE: EdgeId = EdgeId::MAX;
 const CHUNK: usize = 1 << 14;
@@ -72,57 +73,61 @@ impl Forest {
         drop(live);
         taken.par_iter_mut().for_each(|own| own.sort_unstable());
         let mut edges = Vec::new();
-        crate::lists::append(&mut edges, &taken);
+        append(&mut edges, &taken);
         Self { edges, roots: (0..vertices as Vertex).into_par_iter().map(root).collect() }
     }
 
-    /// Takes leaves away for as long as they `may_go`. `went` is told of each, with its edge and the vertex at the other end.
+    /// Takes leaves away for as long as they `may_go`, on all threads. `went` is told of each, with its edge and the vertex at the
+    /// other end, before that can go. It may be told of a tree's last edge from both ends.
     fn peel(
         &self,
         all: &[Edge],
-        may_go: impl Fn(Vertex) -> bool,
-        mut went: impl FnMut(Vertex, EdgeId, Vertex),
+        may_go: impl Fn(Vertex) -> bool + Sync,
+        went: impl Fn(Vertex, EdgeId, Vertex) + Sync,
     ) {
-        // A leaf's only edge is the exclusive or of all that it has.
-        let mut links = vec![[0u32; 2]; self.roots.len()];
-        for &edge in &self.edges {
-            for end in all[edge as usize].ends {
-                let [count, sum] = links[end as usize];
-                links[end as usize] = [count + 1, sum ^ edge];
-            }
-        }
-        for mut leaf in 0..links.len() as Vertex {
-            while links[leaf as usize][0] == 1 && may_go(leaf) {
-                let edge = std::mem::take(&mut links[leaf as usize])[1];
-                let other = all[edge as usize].ends.into_iter().fold(leaf, |other, end| other ^ end);
-                let [count, sum] = links[other as usize];
-                links[other as usize] = [count - 1, sum ^ edge];
-                went(std::mem::replace(&mut leaf, other), edge, other);
-            }
-        }
+        // Each vertex has the sum of its edges' numbers above their count. So a leaf has its only edge.
+        let (links, link) =
+            (mapped(true, self.roots.len(), |_| AtomicU64::new(0)), |edge| u64::from(edge) << 32 | 1);
+        self.edges.par_iter().for_each(|&edge| {
+            all[edge as usize]
+                .ends
+                .into_iter()
+                .for_each(|end| _ = links[end as usize].fetch_add(link(edge), Relaxed))
+        });
+        let take = |&leaf: &Vertex| {
+            let if_alone = |own: u64| (own as u32 == 1 && may_go(leaf)).then_some(0);
+            let edge = (links[leaf as usize].fetch_update(AcqRel, Acquire, if_alone).ok()? >> 32) as EdgeId;
+            let other = all[edge as usize].ends.into_iter().fold(leaf, |other, end| other ^ end);
+            went(leaf, edge, other);
+            links[other as usize].fetch_sub(link(edge), AcqRel);
+            Some(other)
+        };
+        (0..links.len() as Vertex)
+            .into_par_iter()
+            .for_each(|leaf| std::iter::successors(Some(leaf), take).for_each(drop));
     }
 
     /// Its edges, less the branches in which no vertex `is_needed`.
-    pub fn pruned(mut self, all: &[Edge], is_needed: impl Fn(Vertex) -> bool) -> Vec<EdgeId> {
-        let mut is_idle = vec![false; all.len()];
-        self.peel(all, |leaf| !is_needed(leaf), |_, edge, _| is_idle[edge as usize] = true);
-        self.edges.retain(|&edge| !is_idle[edge as usize]);
-        self.edges
+    pub fn pruned(self, all: &[Edge], is_needed: impl Fn(Vertex) -> bool + Sync) -> Vec<EdgeId> {
+        let is_idle = mapped(true, all.len(), |_| AtomicBool::new(false));
+        self.peel(all, |leaf| !is_needed(leaf), |_, edge, _| is_idle[edge as usize].store(true, Relaxed));
+        let mut edges = self.edges;
+        edges.retain(|&edge| !is_idle[edge as usize].load(Relaxed));
+        edges
     }
 
-    /// Its longest path. No two vertices that the edges join lie further apart.
+    /// No less than its longest path. No two vertices that the edges join lie further apart.
     pub fn diameter(&self, all: &[Edge]) -> Cost {
-        let (mut heights, mut longest) = (vec![0; self.roots.len()], 0);
-        self.peel(
-            all,
-            |_| true,
-            |leaf, edge, other| {
-                let height = capped_sum([heights[leaf as usize], all[edge as usize].cost]);
-                longest = capped_sum([height, heights[other as usize]]).max(longest);
-                heights[other as usize] = height.max(heights[other as usize]);
-            },
-        );
-        longest
+        let (heights, longest) = (mapped(true, self.roots.len(), |_| AtomicU64::new(0)), AtomicU64::new(0));
+        let went = |leaf: Vertex, edge: EdgeId, other: Vertex| {
+            let height = capped_sum([heights[leaf as usize].load(Relaxed), all[edge as usize].cost]);
+            let path = capped_sum([height, heights[other as usize].fetch_max(height, Relaxed)]);
+            if path > longest.load(Relaxed) {
+                longest.fetch_max(path, Relaxed);
+            }
+        };
+        self.peel(all, |_| true, went);
+        longest.into_inner()
     }
 }
 

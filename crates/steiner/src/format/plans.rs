@@ -21,7 +21,7 @@ fn those(file: &File, is_wanted: impl Fn(&pieces::Edge) -> bool + Sync) -> Optio
             let edges = file.graph(piece).ok()?.edges.into_iter().filter(&is_wanted);
             Some(Vec::from_iter(edges.map(|own| (own.number, Edge { ends: own.ends, cost: own.cost }))))
         };
-        all.extend(some.par_iter().map(own).collect::<Option<Vec<_>>>()?.into_iter().flatten());
+        crate::lists::append(&mut all, &some.par_iter().map(own).collect::<Option<Vec<_>>>()?);
     }
     all.par_sort_unstable_by_key(|own| own.0);
     Some(all)

@@ -94,7 +94,7 @@ impl<'a> Table<'a> {
         match if has_places { None } else { reader.sheet(dataset, &sheet, purpose)? } {
             Some(contents) => features::fill(contents.features, false, expected, budget, &mut table)?,
             None => {
-                let rows = sheet.rows.into_iter().map(|row| Row {
+                let rows = sheet.rows.into_par_iter().map(|row| Row {
                     number: row.number,
                     cells: row.cells,
                     ..Row::default()
@@ -113,8 +113,8 @@ impl<'a> Table<'a> {
     /// For a column of numbers or flags. A program writes all its blanks alike, so beside an empty cell `NA` is something else.
     pub fn empty_nulls(&mut self, column: Column) {
         for place in self.places_of(column).to_vec() {
-            if self.rows.iter().all(|row| !row.text(place).is_empty()) {
-                let cells = self.rows.iter_mut().filter_map(|row| row.cells.get_mut(place));
+            if self.rows.par_iter().all(|row| !row.text(place).is_empty()) {
+                let cells = self.rows.par_iter_mut().filter_map(|row| row.cells.get_mut(place));
                 cells.filter(|cell| is_null(cell.text.trim())).for_each(|cell| cell.text.clear());
             }
         }

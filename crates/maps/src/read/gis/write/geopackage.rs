@@ -10,7 +10,6 @@ use super::types::Type;
 use crate::read::gis::attributes::unquoted;
 use crate::read::gis::geometry::Shape;
 use crate::read::gis::geopackage::identifier;
-use rayon::prelude::*;
 use rusqlite::{Connection, params};
 use std::io::{self, Seek, Write};
 
@@ -54,7 +53,7 @@ pub fn geopackage(layers: &[&dyn Table], is_geographic: bool, out: impl Write + 
         let (&Layer { name, shape, .. }, mut filling, mut count) = (layer.outline(), Filling::default(), 0);
         let mut entries = Vec::with_capacity(shape.map_or(0, |_| layer.count()));
         layer.try_each(&mut |rows| {
-            entries.par_extend(rtree::entries(if shape.is_some() { rows } else { &[] }, count));
+            rtree::add_entries(&mut entries, if shape.is_some() { rows } else { &[] }, count);
             database.add_rows(&mut filling, rows.len(), |number, record| {
                 add_row(&rows[number], shape, columns, system, record);
                 Some((count + number) as u64 + 1)

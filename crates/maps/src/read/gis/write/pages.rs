@@ -2,7 +2,7 @@
 //!
 //! Rows come in the order of their keys, so leaves are made on all threads and written once. SQLite itself serves one thread.
 
-use crate::parallel::in_ranges;
+use crate::parallel::pipe_ranges;
 use rusqlite::Connection;
 use std::io::{self, Seek, Write};
 
@@ -195,7 +195,7 @@ impl<W: Write + Seek> Database<W> {
         count: usize,
         row: impl Fn(usize, &mut Record) -> Option<u64> + Sync,
     ) -> io::Result<()> {
-        let parts = in_ranges(count, |numbers| {
+        let make = |numbers| {
             let (mut leaves, mut record, mut payload, mut cell) = <(Leaves, Record, _, _)>::default();
             for number in numbers {
                 let Some(key) = row(number, &mut record) else { continue };
@@ -203,14 +203,17 @@ impl<W: Write + Seek> Database<W> {
                 leaves.add(key, &payload, &mut cell);
             }
             leaves.0
-        });
-        for (mut leaf, spills) in parts.flatten() {
-            for (link, rest) in spills {
-                leaf.bytes[link..link + LINK_BYTES].copy_from_slice(&self.add_chain(&rest)?.to_be_bytes());
+        };
+        pipe_ranges(count, make, |leaves| {
+            for (mut leaf, spills) in leaves {
+                for (link, rest) in spills {
+                    leaf.bytes[link..link + LINK_BYTES]
+                        .copy_from_slice(&self.add_chain(&rest)?.to_be_bytes());
+                }
+                level.extend(last.replace(leaf).map(|page| self.add_child(page)).transpose()?);
             }
-            level.extend(last.replace(leaf).map(|page| self.add_child(page)).transpose()?);
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     pub fn close(&mut self, table: &str, Filling(mut level, mut last): Filling) -> io::Result<()> {

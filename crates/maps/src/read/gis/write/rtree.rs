@@ -5,6 +5,7 @@ use super::layer::Row;
 use super::pages::{Database, Record};
 use rayon::prelude::*;
 use std::io::{self, Seek, Write};
+use steiner::lists::append;
 
 /// SQLite's own most.
 const PER_NODE: usize = 51;
@@ -38,13 +39,14 @@ pub fn schema(table: &str) -> String {
 }
 
 /// Of rows that come after so many.
-pub fn entries(rows: &[Row], before: usize) -> impl ParallelIterator<Item = Entry> {
-    rows.par_iter().enumerate().filter_map(move |(number, row)| {
+pub fn add_entries(entries: &mut Vec<Entry>, rows: &[Row], before: usize) {
+    let entry = |(number, row): (usize, &Row)| {
         let [low, high] = row.bounds()?;
         let [[west, south], [east, north]] =
             [low.map(|own| (own as f32).next_down()), high.map(|own| (own as f32).next_up())];
         Some(Entry((before + number) as u32 + 1, [west, east, south, north]))
-    })
+    };
+    append(entries, &Vec::from_iter(rows.par_iter().enumerate().filter_map(entry).collect_vec_list()));
 }
 
 /// For the layer of this name, which has so many rows.

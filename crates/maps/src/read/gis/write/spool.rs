@@ -115,7 +115,8 @@ impl Spool {
 fn unpacked(slab: &mut [Bundle]) -> Vec<Row> {
     slab.sort_unstable_by_key(|bundle| bundle.first_key);
     let bundles = Vec::from_par_iter(slab.par_iter().with_max_len(1).map(Bundle::rows));
-    let mut rows = Vec::with_capacity(slab.iter().map(|bundle| bundle.count).sum());
+    let mut rows = Vec::new();
+    crate::parallel::make_room(&mut rows, slab.iter().map(|bundle| bundle.count).sum());
     bundles.into_iter().for_each(|mut own| rows.append(&mut own));
     rows.par_sort_by_key(|row| row.0);
     rows.into_par_iter().map(|row| row.1).collect()
