@@ -30,7 +30,6 @@ const PROTECTED: u64 = 8;
 const SHARED: u64 = 48;
 const OF_A_CANDIDATE: u64 = 32;
 const UNSEEN: u64 = u64::MAX;
-const STEPS_AT_ONCE: usize = 1 << 18;
 
 /// A plan's edges, in the file's own numbers.
 pub trait Edges: Sync {
@@ -105,16 +104,10 @@ pub fn check_piecewise(file: &[u8], plan: &impl Edges) -> Checked<Option<Laying>
         return Err(rejection!("vertex {} is not connected to the rest of the tree", stray + 1));
     }
     if let Some(usual) = file.limit {
-        let step = |&vertex: &Vertex| {
-            let [a, b] = ends(plan, hangs_by[vertex as usize]);
-            [(a ^ b) as Vertex ^ vertex, (found[vertex as usize] >> 32) as u32]
-        };
-        // These miss the cache, so all threads look them up.
-        let steps =
-            order.rchunks(STEPS_AT_ONCE).flat_map(|some| Vec::from_par_iter(some.par_iter().rev().map(step)));
         let mut routes = vec![0; marks.len()];
-        for (vertex, [above, length]) in order.iter().rev().map(|&vertex| vertex as usize).zip(steps) {
-            routes[vertex] = routes[above as usize] + u64::from(length);
+        for vertex in order.iter().rev().map(|&vertex| vertex as usize) {
+            let [a, b] = ends(plan, hangs_by[vertex]);
+            routes[vertex] = routes[a ^ b ^ vertex] + (found[vertex] >> 32);
             let limit = || sites.limits.get(&(vertex as Vertex)).copied().unwrap_or(usual);
             ensure!(
                 marks[vertex] & DEMAND == 0 || routes[vertex] <= limit().into(),
@@ -179,34 +172,30 @@ impl Forest {
     /// `None` if edges are left, which close a cycle or join two roots that may not hang.
     fn of(plan: &impl Edges, marks: &mut [u8], roots_may_hang: bool) -> Checked<Option<Self>> {
         // A leaf's only edge is the exclusive or of all that it has.
-        // The vertex at its other end follows likewise, with no look at the plan.
-        let mut links = vec![[0u32; 3]; marks.len()];
+        let [mut degrees, mut hangs_by] = [(); 2].map(|()| vec![0u32; marks.len()]);
         for edge in 0..plan.count() as u32 {
-            let [a, b] = ends(plan, edge);
-            for (end, other) in [(a, b), (b, a)] {
+            for end in ends(plan, edge) {
                 ensure!(
                     marks[end] & (GROUP | SERVED) != GROUP | SERVED,
                     "vertex {} is a group, so it has one edge if it is served",
                     end + 1
                 );
-                let [degree, edges, others] = links[end];
-                (links[end], marks[end]) =
-                    ([degree + 1, edges ^ edge, others ^ other as u32], marks[end] | SERVED);
+                (degrees[end], hangs_by[end], marks[end]) =
+                    (degrees[end] + 1, hangs_by[end] ^ edge, marks[end] | SERVED);
             }
         }
         let mut order = Vec::with_capacity(plan.count());
         for mut leaf in 0..marks.len() {
-            while let [1, edge, above] = links[leaf]
-                && (roots_may_hang || marks[leaf] & DEMAND != ROOT)
-            {
-                let (above, [degree, edges, others]) = (above as usize, links[above as usize]);
-                (links[leaf][0], links[above]) = (0, [degree - 1, edges ^ edge, others ^ leaf as u32]);
+            while degrees[leaf] == 1 && (roots_may_hang || marks[leaf] & DEMAND != ROOT) {
+                let (edge, [a, b]) = (hangs_by[leaf], ends(plan, hangs_by[leaf]));
+                let above = a ^ b ^ leaf;
+                (degrees[leaf], degrees[above], hangs_by[above]) =
+                    (0, degrees[above] - 1, hangs_by[above] ^ edge);
                 (marks[leaf], marks[above]) =
                     (marks[leaf] | HANGS, marks[above] | marks[leaf] & HOLDS_A_ROOT);
                 order.push(std::mem::replace(&mut leaf, above) as Vertex);
             }
         }
-        let hangs_by = links.par_iter().map(|own| own[1]).collect();
         Ok((order.len() == plan.count()).then_some(Self { order, hangs_by }))
     }
 }
