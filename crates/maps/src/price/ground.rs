@@ -122,8 +122,13 @@ pub fn shadow_over(
     let margin = CLEAR_METRES / (ends[1].x - ends[0].x).hypot(ends[1].y - ends[0].y);
     let shadows =
         sides.iter().map(|side| side.map(|end| plane.flat(end))).filter_map(|side @ [start, end]| {
-            shadow(ends, side)
-                .filter(|_| Euclidean.distance(geo::Coord::zero(), &geo::Line::new(start, end)) >= clearance)
+            let is_beyond =
+                |one: f64, other: f64| one.min(other).max(-one.max(other)) > 2.0 * clearance + CLEAR_METRES;
+            shadow(ends, side).filter(|_| {
+                is_beyond(start.x, end.x)
+                    || is_beyond(start.y, end.y)
+                    || Euclidean.distance(geo::Coord::zero(), &geo::Line::new(start, end)) >= clearance
+            })
         });
     let mut shadows: Vec<_> = shadows.map(|[from, to]| [from - margin, to + margin]).collect();
     shadows.sort_by(|one, other| one[0].total_cmp(&other[0]));
@@ -132,8 +137,15 @@ pub fn shadow_over(
 }
 
 /// The shares of a segment that a side hides from the origin.
+#[inline]
 fn shadow([start, end]: [geo::Coord; 2], side: [geo::Coord; 2]) -> Option<[f64; 2]> {
     let wedge = |one: geo::Coord, other: geo::Coord| one.x * other.y - one.y * other.x;
+    // Most sides lie wholly to one side of the triangle, and their signs show that.
+    let is_aside =
+        |weight: &dyn Fn(geo::Coord) -> f64| side.iter().all(|&at| weight(at) * wedge(start, end) < 0.0);
+    if is_aside(&|at| wedge(at, end)) || is_aside(&|at| wedge(start, at)) {
+        return None;
+    }
     // Each end of the side as a sum of the segment's ends. In the triangle, both weights and the rest are positive.
     let [near, far] = side.map(|at| {
         let weights = [wedge(at, end), wedge(start, at)].map(|weight| weight / wedge(start, end));

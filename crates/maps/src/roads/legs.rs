@@ -76,8 +76,8 @@ impl Legs {
             }
             Tracing::ByFeature => one[0].piece.cmp(&other[0].piece),
         });
-        legs.all.reserve_exact(unsorted.len());
-        of_chains.into_iter().for_each(|own| legs.all.extend_from_slice(own.1));
+        let order = Vec::from_iter(of_chains.into_iter().flat_map(|own| own.1));
+        legs.all = order.into_par_iter().cloned().collect();
         legs
     }
 

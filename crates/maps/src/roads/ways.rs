@@ -24,6 +24,7 @@ use crate::read::tags::level::Level;
 use crate::read::tags::{self, CLASS};
 use crate::{Budget, ImportError};
 use indexmap::IndexMap;
+use smallvec::SmallVec;
 use std::collections::hash_map::Entry;
 
 /// For a line that an area has cut off.
@@ -52,8 +53,8 @@ impl Way {
     }
 }
 
-/// A road's course, class, level and price.
-type Drawn = (Vec<[u64; 2]>, String, Level, u64);
+/// A digest of a road's course, class, level and price. Any thread makes it, and the one that compares them has only that to read.
+type Drawn = u128;
 
 #[derive(Default)]
 pub struct Ways {
@@ -104,8 +105,13 @@ impl Ways {
         let (tagged, ends) =
             (sieve.published().filter(|own| own.1.has_tags()).collect(), Ends::of(&sieve.headings));
         let sorter = &Sorter { is_osm, has_highways, tariffs, sieve, asked: dataset.layer, tagged, ends };
-        let sort = |feature, budget: &Budget| sorter.sort(feature, budget);
-        reader.budget.pipe(&layer.features, sort, |_, Sorted { name, roads, barriers, report: own }| {
+        let sort = |feature, budget: &Budget| {
+            let sorted = sorter.sort(feature, budget)?;
+            let digests = sorted.roads.iter().flat_map(|road| digests(road, &added));
+            Ok((SmallVec::<[_; 1]>::from_iter(digests).into_iter(), sorted))
+        };
+        reader.budget.pipe(&layer.features, sort, |_, (mut digests, sorted)| {
+            let Sorted { name, roads, barriers, report: own } = sorted;
             self.barriers.extend(barriers);
             report.append(own);
             for Road { class, geometry, attributes, level, price, has_osm_nodes, unknown_words, marks } in
@@ -135,8 +141,11 @@ impl Ways {
                     (tidy(geometry.parts, &name, report), Vec::new(), None);
                 // Some layers have a street once for each direction of its traffic, and files overlap. It is still one road.
                 let mut way = self.ways.len();
-                parts.retain(|part| {
-                    match self.drawn.entry((course(part, &added), class.clone(), level, price.to_bits())) {
+                parts.retain(|_| {
+                    match self
+                        .drawn
+                        .entry(digests.next().expect("each part with a price and a length has one"))
+                    {
                         Entry::Vacant(place) => {
                             place.insert(self.ways.len());
                             true
@@ -316,15 +325,31 @@ fn line(polyline: Vec<Position>, level: Level, is_junction: impl Fn(&Position) -
     Line { positions, level: level.layer, is_noded, ..Line::default() }
 }
 
-/// The same from either end, and in whatever system it was saved.
-fn course(polyline: &[Position], added: &HashSet<[u64; 2]>) -> Vec<[u64; 2]> {
-    let given = || polyline.iter().filter(|&&at| !added.contains(&earth::key(at)));
-    let keys = || given().map(|&at| earth::key(earth::to_centimetres(at)));
-    if keys().le(keys().rev()) { keys().collect() } else { keys().rev().collect() }
+/// Of each part that is kept. It is the same from either end, and in whatever system the road was saved.
+fn digests(road: &Road, added: &HashSet<[u64; 2]>) -> impl Iterator<Item = Drawn> {
+    let Road { class, geometry, level, price, .. } = road;
+    geometry.parts.iter().filter(|part| has_length(part)).filter_map(move |part| {
+        let mut bytes = SmallVec::<[u8; 256]>::from_slice(&price.amount()?.to_le_bytes());
+        bytes.extend_from_slice(&[level.layer as u8, level.is_on_ground.into()]);
+        [&class.len().to_le_bytes(), class.as_bytes()]
+            .into_iter()
+            .for_each(|own| bytes.extend_from_slice(own));
+        let given = part.iter().filter(|&&at| !added.contains(&earth::key(at)));
+        let mut keys = SmallVec::<[_; 16]>::from_iter(given.map(|&at| earth::key(earth::to_centimetres(at))));
+        if keys.iter().gt(keys.iter().rev()) {
+            keys.reverse();
+        }
+        keys.as_flattened().iter().for_each(|own| bytes.extend_from_slice(&own.to_le_bytes()));
+        blake3::hash(&bytes).as_bytes().first_chunk().map(|&first| Drawn::from_le_bytes(first))
+    })
+}
+
+fn has_length(part: &[Position]) -> bool {
+    part.iter().any(|at| *at != part[0])
 }
 
 fn tidy(mut parts: Vec<Vec<Position>>, name: &str, report: &mut Report) -> Vec<Vec<Position>> {
-    for part in parts.extract_if(.., |part| part.iter().all(|at| *at == part[0])) {
+    for part in parts.extract_if(.., |part| !has_length(part)) {
         report.add(Kind::Unreadable, name, "it has no length", Some(part[0]));
     }
     parts

@@ -25,7 +25,10 @@ pub struct Nearby<'a, IsOpen> {
     others: Vec<(f64, Side)>,
 }
 
-impl<'a, IsOpen: Fn(&Piece) -> bool> Nearby<'a, IsOpen> {
+impl<'a, IsOpen> Nearby<'a, IsOpen>
+where
+    IsOpen: Fn(&Piece) -> bool,
+{
     pub fn new(streets: &'a Streets, at: &'a Place, most: f64, is_open: IsOpen) -> Result<Self, Crowded> {
         let (mut others, reach) = (Vec::with_capacity(USUAL_SIDES), most + at.radius);
         streets.each_side(at.at, reach, |side| {
