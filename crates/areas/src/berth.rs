@@ -1,7 +1,7 @@
 //! Where an open area's solver stays on a machine. It hangs on the subproblem's block, so it goes when nobody has a use for that.
 
 use crate::solver::{SavedSolver, Solver, lock};
-use crate::tuning::LEAST_KEPT_SITES;
+use crate::tuning::{LEAST_KEPT_SITES, NAP};
 use search::tasks::Block;
 use std::cmp::Reverse;
 use std::sync::{Arc, Mutex, Weak};
@@ -38,13 +38,27 @@ impl Berth {
         Arc::strong_count(&self.users) > 1
     }
 
-    /// It is in use until the first of these is dropped.
-    pub fn enter(&self, settings: Settings) -> (Arc<()>, Found) {
-        let latest = lock(&self.latest);
-        let idle = latest.upgrade().filter(|own| own.settings == settings && !self.is_in_use());
-        lock(&self.paused).take_if(|_| idle.is_some());
-        let saved = || Found::Saved(lock(&self.inherited).clone().filter(|own| own.settings == settings));
-        (self.users.clone(), idle.map_or_else(saved, Found::Solver))
+    /// It is in use until the first of these is dropped. `None` if it was interrupted.
+    ///
+    /// It waits for an attempt that is under way. The planner and a worker may take up the same at once, and one of them
+    /// is then stopped. If the other had begun a solver of its own, that would replace all the area's work.
+    pub fn enter(&self, settings: Settings, interrupted: &dyn Fn() -> bool) -> Option<(Arc<()>, Found)> {
+        let mut held = None;
+        loop {
+            let latest = lock(&self.latest);
+            held = latest.upgrade().filter(|own| own.settings == settings).or(held);
+            if !self.is_in_use() {
+                lock(&self.paused).take_if(|_| held.is_some());
+                let saved =
+                    || Found::Saved(lock(&self.inherited).clone().filter(|own| own.settings == settings));
+                return Some((self.users.clone(), held.map_or_else(saved, Found::Solver)));
+            }
+            drop(latest);
+            if interrupted() {
+                return None;
+            }
+            std::thread::sleep(NAP);
+        }
     }
 
     pub fn solver(&self) -> Option<Arc<Solver>> {
@@ -83,4 +97,22 @@ impl Berth {
         // Freeing them takes a while.
         drop(taken);
     }
+}
+
+#[test]
+fn an_attempt_takes_over_the_solver_of_one_that_is_being_stopped() {
+    use crate::subproblem::{Site, Subproblem};
+    let (berth, settings) = (Berth::default(), Settings::default());
+    let town = Subproblem { vertices: vec![Site::new(crate::map::MUST, false)], edges: vec![([0, 1], 7)] };
+    let (running, _) = berth.enter(settings, &|| false).unwrap();
+    let solver = Arc::new(Solver::new(town, (&[0], None), settings, 1).unwrap().unwrap());
+    berth.register(&solver);
+    let (own, first) = (Arc::downgrade(&solver), std::cell::Cell::new(Some((running, solver))));
+    assert!(berth.enter(settings, &|| true).is_none());
+    let stop_first = || {
+        first.take();
+        false
+    };
+    let second = berth.enter(settings, &stop_first);
+    assert!(matches!(second, Some((_, Found::Solver(solver))) if Arc::as_ptr(&solver) == own.as_ptr()));
 }

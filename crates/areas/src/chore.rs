@@ -34,8 +34,9 @@ impl<T: Send + 'static> Background<T> {
         Self { chore: Chore::default(), result: None }
     }
 
+    /// It holds nothing up, so urgent work waits only for the last to end.
     pub fn is_due(&self, is_urgent: bool) -> bool {
-        self.result.is_none() && self.chore.is_due(is_urgent)
+        self.result.is_none() && (is_urgent || self.chore.is_due(false))
     }
 
     pub fn begin(&mut self, pool: &ThreadPool, work: impl FnOnce() -> T + Send + 'static) {
@@ -63,12 +64,21 @@ pub fn beside<T: Send>(
     context: &dyn Context,
     work: impl FnOnce() -> T + Send,
 ) -> Option<T> {
+    meanwhile(pool, work, || _ = context.interrupted())
+}
+
+/// The same, while this thread does something else `now_and_then`.
+pub fn meanwhile<T: Send>(
+    pool: &ThreadPool,
+    work: impl FnOnce() -> T + Send,
+    mut now_and_then: impl FnMut(),
+) -> Option<T> {
     let (done, result) = mpsc::channel();
     pool.in_place_scope(|scope| {
         scope.spawn(move |_| _ = done.send(work()));
         loop {
             match result.recv_timeout(LISTEN_EVERY) {
-                Err(RecvTimeoutError::Timeout) => _ = context.interrupted(),
+                Err(RecvTimeoutError::Timeout) => now_and_then(),
                 ended => return ended.ok(),
             }
         }

@@ -1,19 +1,20 @@
 //! Subproblems that are solved side by side, on this machine's threads or the fleet's.
 
-use crate::chore::beside;
+use crate::chore::meanwhile;
 use crate::codec::decode;
+use crate::solver::lock;
 use crate::task::{Solved, run_task};
 use rayon::ThreadPool;
 use rayon::prelude::*;
 use search::tasks::{Batch, Task};
 use search::{Context, Failure};
-use std::collections::BTreeMap;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 /// Each task has a note of what it is about.
 pub struct Round<Note> {
-    /// In the order of the requests.
-    batches: Vec<(Batch, Vec<Note>)>,
+    /// Each note comes after the place of its request.
+    batches: Vec<(Batch, Vec<(usize, Note)>)>,
     /// All after so many have their outputs.
     open: usize,
     kind: &'static str,
@@ -31,13 +32,19 @@ impl<Note: Send> Round<Note> {
         context: &dyn Context,
         pool: &ThreadPool,
     ) -> Self {
-        let (board, posted) = (context.board(), Instant::now());
-        let post = |(place, request)| {
-            let (tasks, notes) = tasks(request).into_iter().unzip();
-            (place, (board.post(tasks), notes))
+        let (posted, ready, mut batches) = (Instant::now(), Mutex::new(Vec::new()), Vec::new());
+        let cut_out = |(place, request)| {
+            let tasks = tasks(request).into_iter().map(|(task, note)| (task, (place, note)));
+            lock(&ready).extend(tasks);
         };
-        let all = || requests.into_iter().enumerate().par_bridge().map(post).collect::<BTreeMap<_, _>>();
-        let batches = Vec::from_iter(beside(pool, context, all).unwrap_or_default().into_values());
+        // Each post costs a peer some messages, so it has all that have come since the last.
+        let mut post = || {
+            let (tasks, notes): (Vec<_>, _) = std::mem::take(&mut *lock(&ready)).into_iter().unzip();
+            batches.extend((!tasks.is_empty()).then(|| (context.board().post(tasks), notes)));
+            context.interrupted();
+        };
+        meanwhile(pool, || requests.into_iter().enumerate().par_bridge().for_each(cut_out), &mut post);
+        post();
         Self { open: batches.len(), batches, kind, posted }
     }
 
@@ -53,16 +60,16 @@ impl<Note: Send> Round<Note> {
         last.map(|last| &mut self.batches[last].0)
     }
 
-    /// Once every task has one.
+    /// Once every task has one, in the order of the requests.
     pub fn outputs(&mut self, pool: &ThreadPool) -> Result<Option<Outputs<Note>>, Failure> {
         if self.last_open().is_some() {
             return Ok(None);
         }
-        let of_batch = |(mut batch, notes): (Batch, Vec<Note>)| {
-            notes.into_iter().zip(batch.outputs().unwrap_or_default())
-        };
-        let outputs = Vec::from_iter(self.batches.drain(..).flat_map(of_batch)).into_par_iter();
-        let decoded = outputs.map(|(note, output)| Ok((note, decode(&output)?)));
+        let of_batch =
+            |(mut batch, notes): (Batch, Vec<_>)| notes.into_iter().zip(batch.outputs().unwrap_or_default());
+        let mut outputs = Vec::from_iter(self.batches.drain(..).flat_map(of_batch));
+        outputs.sort_by_key(|&((place, _), _)| place);
+        let decoded = outputs.into_par_iter().map(|((_, note), output)| Ok((note, decode(&output)?)));
         let outputs: Outputs<Note> = pool.install(|| decoded.collect::<Result<_, Failure>>())?;
         // These lines of the log add up to the work, and to the critical path.
         let solved = || outputs.iter().filter_map(|(_, solved)| solved.as_ref());

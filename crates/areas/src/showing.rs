@@ -78,15 +78,19 @@ impl Showing {
         if !at_once && self.reading.as_ref().is_some_and(|it| !it.is_finished()) {
             return false;
         }
-        let has_news = partition.bound() != self.kept;
-        if at_once || has_news && self.mixing.is_due(true) && self.checking.is_due(true) {
+        // While an area counts for nothing, the bound says little.
+        let is_urgent = |own: &Self, areas: &Partition| {
+            own.is_urgent(areas.bound().saturating_sub(own.bound))
+                && areas.areas().all(|it| it.1.attempts > 0)
+        };
+        if at_once || partition.bound() != self.kept && self.mixing.is_due(is_urgent(self, partition)) {
             pool.install(|| self.keep(partition));
         }
         let Some(best) = &self.best else { return false };
         let bound = best.bound();
-        // While an area counts for nothing, the bound says little.
-        let is_urgent = || self.is_urgent(bound - self.bound) && best.areas().all(|it| it.1.attempts > 0);
-        if bound <= self.bound || !(at_once || self.checking.is_due(is_urgent())) {
+        if !(at_once && bound >= self.bound
+            || bound > self.bound && self.checking.is_due(is_urgent(self, best)))
+        {
             return false;
         }
         let (instance, best, made) = (self.instance.clone(), best.clone(), self.made.clone());

@@ -57,8 +57,8 @@ pub fn run_task(task: &Task, interrupted: &dyn Fn() -> bool) -> Result<Option<Ou
         let sketched = with_room(subproblem, interrupted, |own| solver::sketch(&own, settings, interrupted))?;
         return Ok(sketched.filter(|_| !interrupted()).map(|own| encode(&own).into()));
     }
-    let ((_running, found), threads) = (berth.enter(settings), task.threads());
-    let is_warm = !matches!(found, Found::Saved(None));
+    let Some((_running, found)) = berth.enter(settings, interrupted) else { return Ok(None) };
+    let (is_warm, threads) = (!matches!(found, Found::Saved(None)), task.threads());
     let solver = match found {
         Found::Solver(solver) => solver,
         Found::Saved(saved) => {

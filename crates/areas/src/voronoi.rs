@@ -29,7 +29,9 @@ impl Voronoi {
         let own = Self { labels: map.vertices().into_par_iter().map(label).collect(), shift };
         let queue = |first: Vertex| {
             let idle = (first..map.vertices().end).take(VERTICES_PER_QUEUE).filter(|&it| !is_source(it));
-            own.queue(map, idle, &is_source)
+            let mut queue = own.queue(map, idle, &is_source);
+            queue.retain(|&Reverse((_, vertex))| !map.is_group(vertex));
+            queue
         };
         let mut queues: Vec<_> =
             map.vertices().into_par_iter().step_by(VERTICES_PER_QUEUE).map(queue).collect();
