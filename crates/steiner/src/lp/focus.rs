@@ -6,7 +6,7 @@
 
 use super::row::Row;
 use crate::effort::Effort;
-use crate::tuning::{FOCUS_LONGEST_LINK, FOCUS_MOST_SHARE, FOCUS_RUNS};
+use crate::tuning::{FOCUS_LONGEST_LINK, FOCUS_RUNS};
 
 /// Rows, by their places in the LP.
 pub(super) struct Focus {
@@ -32,8 +32,13 @@ impl Spell {
 }
 
 impl Focus {
-    /// The rows near a value or a slack that is off by more than `tolerance`. `None` if there are none, or too many.
-    pub fn new(rows: &[Row], values: &[f64], tolerance: f64, effort: &mut Effort) -> Option<Self> {
+    /// The rows near a value or a slack that is off by more than `tolerance`. `None` if there are none, or over some share.
+    pub fn new(
+        rows: &[Row],
+        values: &[f64],
+        [tolerance, most_share]: [f64; 2],
+        effort: &mut Effort,
+    ) -> Option<Self> {
         let is_off = |row: &Row| {
             let slack = row.slack(values);
             slack < -tolerance || row.dual > 0.0 && slack > tolerance
@@ -49,7 +54,7 @@ impl Focus {
         }
         let mut awake = seeds.iter().copied().peekable();
         let asleep = (0..rows.len() as u32).filter(|row| awake.next_if_eq(row).is_none()).collect();
-        let is_few = seeds.len() as f64 <= FOCUS_MOST_SHARE * rows.len() as f64;
+        let is_few = seeds.len() as f64 <= most_share * rows.len() as f64;
         (is_few && !seeds.is_empty()).then_some(Self { awake: seeds, asleep })
     }
 }

@@ -25,8 +25,9 @@ use crate::tuning::{
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHTS, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, LP_SUPPLE_SHARE,
     LP_SUPPLENESS, MOST_DUAL_SHARE, PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE,
-    SHARD_SIZES, SHARDS_PER_THREAD, STREETS_FEWEST_ITERATIONS, STREETS_LONG_RUNS_CREEP,
-    STREETS_RESTING_ROUNDS, STREETS_WORKING_SET_MARGIN, WORKING_SET_CREEP, WORKING_SET_MARGINS,
+    SHARD_SIZES, SHARDS_PER_THREAD, SITES_MOST_SHARD_SIZE, STREETS_FEWEST_ITERATIONS,
+    STREETS_LONG_RUNS_CREEP, STREETS_RESTING_ROUNDS, STREETS_WORKING_SET_CREEP, STREETS_WORKING_SET_MARGIN,
+    WORKING_SET_CREEP, WORKING_SET_MARGINS,
 };
 use std::sync::OnceLock;
 
@@ -132,7 +133,11 @@ impl Steps {
             let mut reduced = reduced_costs(&digraph.costs, rows);
             reduced.iter_mut().zip(self.frozen_duals()).for_each(|(reduced, paid)| *reduced -= paid);
             let margin = match chains.has_taps() {
-                true => STREETS_WORKING_SET_MARGIN * self.dual_share.sqrt(),
+                true => {
+                    STREETS_WORKING_SET_MARGIN
+                        * self.dual_share.sqrt()
+                        * (1.0 + thin / STREETS_WORKING_SET_CREEP)
+                }
                 false => WORKING_SET_MARGINS[usize::from(!self.frozen.is_empty())],
             };
             WorkingSet::new(graph, rows, (values, &reduced), [margin * self.typical_dual, thin])
@@ -164,8 +169,7 @@ impl Steps {
         effort: &mut Effort,
     ) -> Option<Run> {
         let has_taps = graph.1.is_some_and(Chains::has_taps);
-        let most_idle = if has_taps { STREETS_RESTING_ROUNDS[0] } else { u8::MAX };
-        let (regions, awake_size) = self.regions(graph.0, rows, (focus, most_idle), effort);
+        let (regions, awake_size) = self.regions(graph, rows, focus, effort);
         let asleep = focus.map_or(&[][..], |focus| &focus.asleep);
         let Built { mut shards, owners, costs, asleep_size } =
             self.shards(graph, rows, (&regions, asleep), values, thin, effort)?;
@@ -245,11 +249,13 @@ impl Steps {
     /// left for what runs beside the LP.
     fn regions(
         &self,
-        digraph: &Digraph,
+        (digraph, chains): (&Digraph, Option<&Chains>),
         rows: &[Row],
-        (focus, most_idle): (Option<&Focus>, u8),
+        focus: Option<&Focus>,
         effort: &mut Effort,
     ) -> (Vec<Lot>, usize) {
+        let most_idle =
+            if chains.is_some_and(Chains::has_taps) { STREETS_RESTING_ROUNDS[0] } else { u8::MAX };
         let is_awake = |&row: &u32| rows[row as usize].idle < most_idle;
         let all = || (0..rows.len() as u32).filter(is_awake).collect();
         let awake = focus.map_or_else(all, |focus| focus.awake.clone());
@@ -270,7 +276,11 @@ impl Steps {
         let wanted = [threads - threads / 4, for_balance, usize::MAX];
         let count = wanted
             .into_iter()
-            .zip(SHARD_SIZES)
+            .zip([
+                SHARD_SIZES[0],
+                SHARD_SIZES[1],
+                if chains.is_some() { SITES_MOST_SHARD_SIZE } else { SHARD_SIZES[2] },
+            ])
             .map(|(count, size)| count.min(total / size))
             .fold(0, usize::max);
         if count <= 1 {

@@ -124,22 +124,26 @@ impl Matrix {
 
     #[inline(always)]
     fn add_up<Entries>(&self, all: &[Entries], product: &mut [f32], term: impl Fn(&Entries, usize) -> f32) {
-        let sums = |block: &[u32]| {
-            let mut sums: Block = [0.0; LANES];
-            for entries in &all[block[0] as usize..block[1] as usize] {
-                (0..LANES).for_each(|lane| sums[lane] += term(entries, lane));
-            }
-            sums
-        };
         let count = self.ends.len().div_ceil(LANES);
         for (block, product) in self.starts[..=count].windows(2).zip(product.as_chunks_mut().0) {
-            *product = sums(block);
+            *product = sums(&all[block[0] as usize..block[1] as usize], &term);
         }
         for (block, lines) in self.starts[count..].windows(2).zip(self.long_lines.chunks(LANES)) {
-            let sums = sums(block);
+            let sums = sums(&all[block[0] as usize..block[1] as usize], &term);
             (0..lines.len()).for_each(|lane| product[lines[lane] as usize] += sums[lane]);
         }
     }
+}
+
+#[inline(always)]
+fn sums<Entries>(block: &[Entries], term: impl Fn(&Entries, usize) -> f32) -> Block {
+    let mut sums = [0.0; LANES];
+    for entries in block {
+        for lane in 0..LANES {
+            sums[lane] += term(entries, lane);
+        }
+    }
+    sums
 }
 
 /// How many entries of each of these lines their block should have room for.

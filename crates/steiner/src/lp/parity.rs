@@ -255,7 +255,10 @@ impl Elimination {
     fn file(&mut self, index: u32, large: &[u32]) {
         let Self { halving, values, sums, lists, firsts, named, wanted, .. } = self;
         let sum = &mut sums[index as usize];
-        let (bits, of_large) = (sum.small.bits(), large.iter().map(|&it| values[it as usize]).sum::<f32>());
+        let (bits, rides) = (sum.small.bits(), sum.room < 1.0 || sum.wanted != NONE);
+        // Most riders are too heavy by their first variable alone.
+        let is_heavy = rides && large.first().is_some_and(|&first| values[first as usize] >= sum.room);
+        let of_large = if is_heavy { 1.0 } else { large.iter().map(|&it| values[it as usize]).sum::<f32>() };
         let value = of_large + sum.room * halving.bit_value * bits as f32;
         let is_wanted = sum.name % 2 == 1 && value < sum.room * halving.most_share;
         if is_wanted {
@@ -278,7 +281,7 @@ impl Elimination {
         {
             return;
         }
-        sum.weight = if sum.room < 1.0 || sum.wanted != NONE { f32::INFINITY } else { value };
+        sum.weight = if rides || is_wanted { f32::INFINITY } else { value };
         // Of two with the same variables, the one with less to spare would only find the other's cut again.
         let (name, spare, mask) = (sum.name, sum.spare(halving), named.len().wrapping_sub(1));
         if let Some(last) = named.get_mut(name as usize >> 1 & mask) {

@@ -242,7 +242,7 @@ fn gain_of_a_focused_run(seed: u64) -> f64 {
     relaxation.decide(vertex, true);
     let mut after = relaxation.clone();
     let CutLp { digraph, rows, values, .. } = &mut after;
-    let focus = Focus::new(rows, values, 0.49, effort).unwrap();
+    let focus = Focus::new(rows, values, [0.49, 0.5], effort).unwrap();
     let (mut steps, parts) = (relaxation.steps.clone(), (&*digraph, None));
     let mut run = steps.begin(parts, (rows, Some(&focus)), values, 1e-6, u64::MAX / 2, effort).unwrap();
     run.go_on(u64::MAX, effort);

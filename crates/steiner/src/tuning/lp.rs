@@ -24,8 +24,8 @@ pub(crate) const STREETS_RESTING_ROUNDS: [u8; 2] = [2, 8];
 /// Below these, the values are close to obeying every cut.
 pub(crate) const LP_SMALL_SHORTFALL: f64 = 0.03;
 pub(crate) const LP_SMALL_CREEP: f64 = 1e-3;
-/// Once the cuts are in, the steps get this many times their share of a round.
-pub(crate) const LP_LATE_STEPS: u64 = 5;
+/// Once the cuts are in, the steps get this many times their share of a round. The second is with drops.
+pub(crate) const LP_LATE_STEPS: [u64; 2] = [5, 2];
 /// Arcs are ruled out only this many at a time, for each edge, since each time takes a dual to the checker.
 /// The second is for long chains, whose rounds gain little by it.
 pub(crate) const LP_FEWEST_RULED_OUT: [f64; 2] = [0.03, 0.2];
@@ -37,6 +37,8 @@ pub(crate) const LP_RULING_OUT_CROSSINGS: f64 = 4.0;
 /// The second holds while it is tailing off: after a round that has left so much of its gap.
 pub(crate) const LP_DECIDED_IDLE_SHARES: [f64; 2] = [0.35, 0.7];
 pub(crate) const LP_TAILING_SHARE: f64 = 0.4;
+/// With drops and doubt all over, the endgame waits for a gap of this share. Only whole rounds each seek a better tree.
+pub(crate) const STREETS_NARROW_GAP: f64 = 0.0001;
 /// A round has work for one thread for each so many edges.
 pub(crate) const LP_EDGES_PER_THREAD: usize = 400;
 /// One pass over the rows has a thread for each so many, up to this number. Each may need an array of all arcs.
@@ -102,8 +104,8 @@ pub(crate) const LP_SUPPLENESS: f32 = 32.0;
 /// Runs on the rows in doubt begin once the creep is below this, in an LP of so many rows.
 pub(crate) const FOCUS_CREEP: f64 = 1e-3;
 pub(crate) const FOCUS_FEWEST_ROWS: usize = if cfg!(test) { 3000 } else { 50_000 };
-/// They are taken only if at most this share of the rows is in doubt.
-pub(crate) const FOCUS_MOST_SHARE: f64 = 0.5;
+/// They are taken only if at most this share of the rows is in doubt. The second is with drops, where cuts gain more.
+pub(crate) const FOCUS_MOST_SHARES: [f64; 2] = [0.5, 0.2];
 /// A value or a slack is in doubt if it is off by so many times the creep, and by this much.
 pub(crate) const FOCUS_CREEPS: f64 = 10.0;
 pub(crate) const FOCUS_LEAST_TOLERANCE: f64 = 1e-3;
@@ -124,8 +126,9 @@ pub(crate) const HOPELESS_ARC_FACTOR: f64 = 2.0;
 pub(crate) const WORKING_SET_CREEP: f64 = 0.002;
 /// Its margin, in typical duals. The second is for a place. At 0.3 the duals run into what is left out.
 pub(crate) const WORKING_SET_MARGINS: [f64; 2] = [1.5, 1.0];
-/// With drops it is this, times the root of the duals' share.
+/// With drops it is this, times the root of the duals' share, and as much again for each so much creep.
 pub(crate) const STREETS_WORKING_SET_MARGIN: f64 = 0.5;
+pub(crate) const STREETS_WORKING_SET_CREEP: f64 = 2e-4;
 /// It is so many times as wide for a whole chain, and for the arcs of a row that is violated by this much.
 pub(crate) const WORKING_SET_WIDE: f32 = 3.0;
 pub(crate) const WORKING_SET_VIOLATION: f64 = 0.02;
@@ -144,7 +147,9 @@ pub(crate) const LEAST_TYPICAL_DUAL: f64 = 0.1;
 pub(crate) const COLD_TYPICAL_DUAL: f64 = 10.0;
 /// The least that is worth a thread, the least of which a thread has several, and the most. Smaller shards repeat more
 /// arcs, and a larger one's vectors leave the cache.
-pub(crate) const SHARD_SIZES: [usize; 3] = [12_000, 100_000, 150_000];
+pub(crate) const SHARD_SIZES: [usize; 3] = [12_000, 100_000, 400_000];
+/// Among sites the most is less, so that its entries fit in 16 bits.
+pub(crate) const SITES_MOST_SHARD_SIZE: usize = 150_000;
 /// So that a step takes little longer while some threads have other work.
 pub(crate) const SHARDS_PER_THREAD: usize = 3;
 /// The fewest vertices whose inlets are worth a thread.

@@ -21,7 +21,8 @@ use crate::part::{Part, Size};
 use crate::tuning::{
     ENDGAME_AGAIN, ENDGAME_CITY_GAP, ENDGAME_FEWEST_EDGES, ENDGAME_MOST_UNPAUSED_WORK, ENDGAME_NARROW_GAP,
     ENDGAME_PAUSE_FRACTION, LP_BYTES_PER_EDGE, LP_DECIDED_IDLE_SHARES, LP_LEAST_QUOTA_PER_EDGE, LP_OVERRUN,
-    LP_WARM_ROUNDS, REACH_REGION_SIZE, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE, SWEEP_STALLED_SHARE,
+    LP_WARM_ROUNDS, REACH_REGION_SIZE, STREETS_NARROW_GAP, SWEEP_DECIDED_IDLE_SHARE, SWEEP_LAST_IDLE_SHARE,
+    SWEEP_STALLED_SHARE,
 };
 use crate::{Settings, Technique};
 use search::{Cost, Decision, Expansion};
@@ -307,7 +308,11 @@ impl BranchAndCut {
         // With a reach, each node of a search would pass over all the rim points.
         let must_not_split = awaits_endgame && relaxation.has_long_chains();
         let is_city = relaxation.has_long_chains() && relaxation.size() <= REACH_REGION_SIZE;
-        let narrow = if is_city { ENDGAME_CITY_GAP } else { ENDGAME_NARROW_GAP };
+        let narrow = match relaxation.has_taps() && !relaxation.has_focused() {
+            true => STREETS_NARROW_GAP,
+            false if is_city => ENDGAME_CITY_GAP,
+            false => ENDGAME_NARROW_GAP,
+        };
         let is_due = is_settled || relaxation.share_of(gap, dearest) < narrow;
         let is_ready = relaxation.is_ready_for_endgame()
             || relaxation.is_well_swept() && convergence.has_left(SWEEP_STALLED_SHARE, dearest);

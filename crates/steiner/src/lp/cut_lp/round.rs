@@ -6,8 +6,8 @@ use crate::effort::Effort;
 use crate::lp::focus::{Focus, Spell};
 use crate::lp::gradient::Run;
 use crate::tuning::{
-    FOCUS_CREEP, FOCUS_CREEPS, FOCUS_FEWEST_ROWS, FOCUS_LEAST_TOLERANCE, FOCUS_RUNS, LP_LATE_STEPS,
-    LP_ROUND_WORK_PER_ARC, ROW_MOST_IDLE_ROUNDS, STREETS_PLACE_STEPS, STREETS_RESTING_ROUNDS,
+    FOCUS_CREEP, FOCUS_CREEPS, FOCUS_FEWEST_ROWS, FOCUS_LEAST_TOLERANCE, FOCUS_MOST_SHARES, FOCUS_RUNS,
+    LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC, ROW_MOST_IDLE_ROUNDS, STREETS_PLACE_STEPS, STREETS_RESTING_ROUNDS,
 };
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
@@ -115,7 +115,8 @@ impl CutLp {
         let graph = (&self.digraph, self.chains.as_deref());
         if self.is_focused() {
             let tolerance = (FOCUS_CREEPS * self.creep).max(FOCUS_LEAST_TOLERANCE);
-            if let Some(focus) = Focus::new(&self.rows, &self.values, tolerance, effort) {
+            let most_share = FOCUS_MOST_SHARES[usize::from(self.has_taps())];
+            if let Some(focus) = Focus::new(&self.rows, &self.values, [tolerance, most_share], effort) {
                 let steps = self.focused_steps.get_or_insert_with(|| self.steps.clone());
                 effort.spend(passes / 2);
                 return steps.begin(
@@ -133,7 +134,8 @@ impl CutLp {
         }
         // While the LP waits for cuts in a few places, steps on all the others are of no use.
         let is_late = self.has_its_cuts() && !(self.has_focused() && self.wants_zero_half);
-        let other_work = (work_of_cuts + passes) * if is_late { LP_LATE_STEPS } else { 1 };
+        let other_work =
+            (work_of_cuts + passes) * if is_late { LP_LATE_STEPS[usize::from(self.has_taps())] } else { 1 };
         let other_work = other_work * if self.is_place && self.has_taps() { STREETS_PLACE_STEPS } else { 1 };
         self.steps.begin(graph, (&self.rows, None), &self.values, self.creep, other_work, effort)
     }
