@@ -25,9 +25,8 @@ use crate::tuning::{
     HOPELESS_ARC_FACTOR, IDLE_ARC_WEIGHTS, LEAST_DUAL_SHARE, LEAST_TYPICAL_DUAL, LOOSE_DUAL_SHARE,
     LP_FEWEST_ITERATIONS, LP_ITERATION_BALANCE, LP_MOST_ITERATIONS, LP_NOISE_SLACK, LP_SUPPLE_SHARE,
     LP_SUPPLENESS, MOST_DUAL_SHARE, PLACE_DUAL_SHARE, PLACE_LEAST_DUAL_SHARE, SHARD_BYTES_PER_SIZE,
-    SHARD_SIZES, SHARDS_PER_THREAD, SITES_MOST_SHARD_SIZE, STREETS_FEWEST_ITERATIONS,
-    STREETS_LONG_RUNS_CREEP, STREETS_RESTING_ROUNDS, STREETS_WORKING_SET_CREEP, STREETS_WORKING_SET_MARGIN,
-    WORKING_SET_CREEP, WORKING_SET_MARGINS,
+    SHARD_SIZES, SHARDS_PER_THREAD, SITES_MOST_SHARD_SIZE, STREETS_RESTING_ROUNDS, STREETS_WORKING_SET_CREEP,
+    STREETS_WORKING_SET_MARGIN, WORKING_SET_CREEP, WORKING_SET_MARGINS,
 };
 use std::sync::OnceLock;
 
@@ -72,6 +71,14 @@ impl Run {
     /// In iterations, all stiff, before it has begun.
     pub fn set_length(&mut self, length: usize) {
         self.phases = Phases { stiff: length, all: length };
+    }
+
+    /// To at least so many iterations, before it has begun.
+    #[must_use]
+    pub fn lengthened(mut self, fewest: usize) -> Self {
+        let Phases { stiff, all } = self.phases;
+        self.phases = Phases { stiff: stiff * all.max(fewest) / all, all: all.max(fewest) };
+        self
     }
 
     /// Goes on for about `quota`, and says whether it is over. An interruption ends it.
@@ -168,7 +175,6 @@ impl Steps {
         other_work: u64,
         effort: &mut Effort,
     ) -> Option<Run> {
-        let has_taps = graph.1.is_some_and(Chains::has_taps);
         let (regions, awake_size) = self.regions(graph, rows, focus, effort);
         let asleep = focus.map_or(&[][..], |focus| &focus.asleep);
         let Built { mut shards, owners, costs, asleep_size } =
@@ -176,11 +182,7 @@ impl Steps {
         let board = Board::new(&mut shards, values.len(), effort)?;
         let work: u64 = shards.iter().map(Shard::work).sum();
         let first_work = 30 * work + 8 * (awake_size + asleep_size) as u64;
-        let fewest = match focus {
-            Some(_) => FOCUS_FEWEST_ITERATIONS,
-            None if has_taps && thin < STREETS_LONG_RUNS_CREEP => STREETS_FEWEST_ITERATIONS,
-            None => LP_FEWEST_ITERATIONS,
-        };
+        let fewest = if focus.is_some() { FOCUS_FEWEST_ITERATIONS } else { LP_FEWEST_ITERATIONS };
         let count = ((other_work + first_work) as f64 * LP_ITERATION_BALANCE / work.max(1) as f64)
             .clamp(fewest, LP_MOST_ITERATIONS) as usize;
         let supple = if graph.1.is_some() { (LP_SUPPLE_SHARE * count as f64) as usize } else { 0 };

@@ -19,7 +19,7 @@ pub(crate) const LP_LEAST_QUOTA_PER_EDGE: u64 = 200;
 pub(crate) const LP_ROUND_WORK_PER_ARC: u64 = 60;
 /// A row goes after this many rounds in which it is slack.
 pub(crate) const ROW_MOST_IDLE_ROUNDS: u8 = 3;
-/// With drops it sits out the steps after so many, but stays for the second. Zero-half cuts are made from such rows too.
+/// With drops it sits out the steps after so many. Later on it stays for the second, since zero-half cuts need such rows.
 pub(crate) const STREETS_RESTING_ROUNDS: [u8; 2] = [2, 8];
 /// Below these, the values are close to obeying every cut.
 pub(crate) const LP_SMALL_SHORTFALL: f64 = 0.03;
@@ -95,9 +95,9 @@ pub(crate) const ERRAND_PATIENCE: u64 = 6;
 pub(crate) const LP_FEWEST_ITERATIONS: f64 = 60.0;
 pub(crate) const LP_MOST_ITERATIONS: f64 = 2000.0;
 pub(crate) const LP_ITERATION_BALANCE: f64 = 0.4;
-/// With drops there are at least so many, below this creep. A cut that is violated by a hundredth needs values as exact.
-pub(crate) const STREETS_FEWEST_ITERATIONS: f64 = 400.0;
-pub(crate) const STREETS_LONG_RUNS_CREEP: f64 = 2e-3;
+/// With drops there are at least so many, below this shortfall. A cut that is violated by a hundredth needs values as exact.
+pub(crate) const STREETS_FEWEST_ITERATIONS: usize = 400;
+pub(crate) const STREETS_FINE_SHORTFALL: f64 = 0.008;
 /// Among sites, in this share of them the duals' steps are so many times shorter, a power of two. Plain graphs gain nothing.
 pub(crate) const LP_SUPPLE_SHARE: f64 = 0.2;
 pub(crate) const LP_SUPPLENESS: f32 = 32.0;

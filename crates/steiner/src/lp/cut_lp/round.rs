@@ -7,7 +7,8 @@ use crate::lp::focus::{Focus, Spell};
 use crate::lp::gradient::Run;
 use crate::tuning::{
     FOCUS_CREEP, FOCUS_CREEPS, FOCUS_FEWEST_ROWS, FOCUS_LEAST_TOLERANCE, FOCUS_MOST_SHARES, FOCUS_RUNS,
-    LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC, ROW_MOST_IDLE_ROUNDS, STREETS_PLACE_STEPS, STREETS_RESTING_ROUNDS,
+    LP_LATE_STEPS, LP_ROUND_WORK_PER_ARC, ROW_MOST_IDLE_ROUNDS, STREETS_FEWEST_ITERATIONS,
+    STREETS_FINE_SHORTFALL, STREETS_PLACE_STEPS, STREETS_RESTING_ROUNDS,
 };
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
@@ -137,14 +138,21 @@ impl CutLp {
         let other_work =
             (work_of_cuts + passes) * if is_late { LP_LATE_STEPS[usize::from(self.has_taps())] } else { 1 };
         let other_work = other_work * if self.is_place && self.has_taps() { STREETS_PLACE_STEPS } else { 1 };
-        self.steps.begin(graph, (&self.rows, None), &self.values, self.creep, other_work, effort)
+        let run =
+            self.steps.begin(graph, (&self.rows, None), &self.values, self.creep, other_work, effort)?;
+        Some(run.lengthened(if self.is_fine() { STREETS_FEWEST_ITERATIONS } else { 0 }))
+    }
+
+    /// Whether it has drops, and what is left to gain is mostly from zero-half cuts.
+    fn is_fine(&self) -> bool {
+        self.has_taps() && self.shortfall < STREETS_FINE_SHORTFALL
     }
 
     /// Drops idle rows and merges equal ones.
     pub(super) fn purge(&mut self, effort: &mut Effort) {
         let (stretch, values) = (effort.stretch(self.rows.len()), &self.values);
         let threads = effort.threads();
-        let most_idle = if self.has_taps() { STREETS_RESTING_ROUNDS[1] } else { ROW_MOST_IDLE_ROUNDS };
+        let most_idle = if self.is_fine() { STREETS_RESTING_ROUNDS[1] } else { ROW_MOST_IDLE_ROUNDS };
         let stays =
             |row: &crate::lp::row::Row| row.idle < most_idle && row.minus().len() as i32 + row.least() > 0;
         // Equal rows go to the same thread.
