@@ -243,6 +243,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A KML's placemarks were lost for their folder or their shape](kml-placemarks-were-lost.md) | Fixed |
 | [The table in a placemark's description was hidden, or lost letters](kml-table-was-misread.md) | Fixed |
 | [Last quarter's premises were won again](last-quarters-premises-are-won-again.md) | Fixed |
+| [Uses of a lemma wrapped the checker's bound](lemmas-wrapped-the-bound.md) | Fixed |
 | [Levels that were not understood joined a flyover](levels-that-were-not-understood-joined-a-flyover.md) | Fixed |
 | [A job of 0.2 with a loosely written toll showed other edges after the upgrade](loose-tolls-changed-at-the-upgrade.md) | Fixed |
 | [Lower revenue was called a saving](lower-revenue-is-called-a-saving.md) | Fixed |

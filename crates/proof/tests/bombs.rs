@@ -191,8 +191,8 @@ fn fragment_of(dual: Dual) -> Vec<u8> {
 #[test]
 fn cases_within_cases_and_side_by_side() {
     let nested = |levels| fragment_of((0..levels).fold(Dual::default(), |dual, _| cases(dual)));
-    assert_refused("no fragment refutes", 32, || forged(&nested(32), 1000));
-    assert_refused("too deep", 32, || forged(&nested(33), 1000));
+    assert_refused("no fragment refutes", 32, || forged(&nested(24), 1000));
+    assert_refused("too deep", 32, || forged(&nested(25), 1000));
     assert_refused("malformed", 8, || forged(&nested(200), 10_000));
     assert_refused("passes", 48, || {
         let inequalities = vec![cases(Dual::default()).inequalities.remove(0); 60_000];

@@ -11,11 +11,12 @@ use crate::rejection::ensure;
 use std::ops::{Index, IndexMut};
 
 /// Each level may hold a copy of every reduced cost.
-pub const MOST_DEPTH: u8 = 32;
-/// And so may each lemma.
-pub const MOST_LEMMAS: usize = 64;
-/// No lemma changes a number by more, or each could double the last until they overflow.
-const MOST_CHANGE: Scaled = 1 << 90;
+pub const MOST_DEPTH: u8 = 24;
+/// All lemmas together change no more reduced costs than so many for each of the problem's arcs.
+pub const LEMMA_COPIES: usize = 8;
+/// No lemma changes a number by more, or each could double the last. A use then adds less to one than a price can, so
+/// no check lasts long enough for a sum to overflow.
+const MOST_CHANGE: Scaled = 1 << 70;
 
 /// The reduced cost of an arc that no side leaves open. No tree has it, so any would do.
 const OUT_OF_REACH: Scaled = 1 << 100;
@@ -26,7 +27,7 @@ pub(super) type Changes = Vec<(usize, Scaled)>;
 /// What some cases add to the bound and to the reduced costs, whatever those are.
 pub(super) struct Lemma {
     pub gain: Scaled,
-    changes: Changes,
+    pub changes: Changes,
 }
 
 /// The reduced costs, and what they were before each side that has begun.
@@ -88,6 +89,7 @@ impl Reduced {
         let least = changes.iter().map(|change| change.1).fold(gain, Scaled::min);
         ensure!(least >= -MOST_CHANGE, "a lemma takes too much");
         changes.retain(|change| change.1 != 0);
+        changes.shrink_to_fit();
         Ok(Lemma { gain: gain.min(MOST_CHANGE), changes })
     }
 

@@ -44,7 +44,9 @@ struct Frame<'a, 's> {
     entries: &'a Entries,
     streets: Streets,
     proved: &'a mut Vec<Proved>,
+    /// With all their changes, counted.
     lemmas: Vec<Lemma>,
+    kept: usize,
     /// The node before any case, with its open entries and the numbers of its arcs.
     whole: &'a Node,
     open: OnceCell<Entries>,
@@ -107,6 +109,7 @@ impl Prices {
             streets,
             proved,
             lemmas: Vec::new(),
+            kept: 0,
             whole: node,
             open,
             numbers,
@@ -192,12 +195,17 @@ impl Account {
                 Inequality::Lemma { vertex, sides } => {
                     // What holds in one side need not hold in those that would use it.
                     ensure!(self.reduced.depth() == 0, "a case has a lemma of its own");
-                    ensure!(frame.lemmas.len() < cases::MOST_LEMMAS, "a dual has too many lemmas");
                     let bound = self.bound;
                     self.reduced.begin_side();
                     self.charge_cases(frame, node, dual.root, *vertex, sides)?;
                     let gain = std::mem::replace(&mut self.bound, bound) - bound;
-                    frame.lemmas.push(self.reduced.end_lemma(gain)?);
+                    let lemma = self.reduced.end_lemma(gain)?;
+                    frame.kept += lemma.changes.len();
+                    ensure!(
+                        frame.kept <= cases::LEMMA_COPIES * 2 * problem.edges.len(),
+                        "the lemmas are too large"
+                    );
+                    frame.lemmas.push(lemma);
                 }
                 Inequality::Use(number) => {
                     go_on(stop)?;

@@ -27,7 +27,7 @@ pub(crate) use first_place::bounds_by_first_place;
 pub use problem::Problem;
 pub use root::Root;
 
-pub use cases::{MOST_DEPTH as MOST_CASES_DEPTH, MOST_LEMMAS};
+pub use cases::{LEMMA_COPIES, MOST_DEPTH as MOST_CASES_DEPTH};
 
 use crate::argument::{self, Follow};
 use crate::format::{Argument, Cover, Dual, Ends, Leaf, Literal, Move, Played};

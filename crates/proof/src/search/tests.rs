@@ -269,14 +269,14 @@ fn lemmas_are_few_and_small_and_hold_for_the_whole_node() {
     let lemma = |inequalities| Inequality::Lemma { vertex: 1, sides: sides(inequalities) };
     let doubling = |count| (0..count).map(|last| lemma(vec![Inequality::Use(last); 2]));
     for (inequalities, expected) in [
-        (vec![lemma(vec![]); 64], "passed"),
-        (vec![lemma(vec![]); 65], "too many lemmas"),
+        (vec![lemma(vec![]); 16], "passed"),
+        (vec![lemma(vec![]); 49], "too large"),
         (vec![lemma(vec![Inequality::Use(0)])], "no such lemma"),
         (vec![Inequality::Use(0), lemma(vec![])], "no such lemma"),
         (vec![Inequality::Cases { vertex: 1, sides: sides(vec![lemma(vec![])]) }], "a lemma of its own"),
         (vec![lemma(vec![lemma(vec![])])], "a lemma of its own"),
-        ([lemma(vec![])].into_iter().chain(doubling(20)).collect(), "passed"),
-        ([lemma(vec![])].into_iter().chain(doubling(63)).collect(), "takes too much"),
+        ([lemma(vec![])].into_iter().chain(doubling(6)).collect(), "passed"),
+        ([lemma(vec![])].into_iter().chain(doubling(7)).collect(), "takes too much"),
     ] {
         let found = verdict(inequalities);
         assert!(found.contains(expected), "{found}, not {expected}");

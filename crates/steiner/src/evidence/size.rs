@@ -64,3 +64,9 @@ fn numbers_of_region(region: &Region) -> usize {
     2 * region.edges.len()
         + region.cases.iter().map(|case| numbers_of_argument(&case.argument)).sum::<usize>()
 }
+
+// An endgame keeps within what the checker takes.
+const _: () = assert!(
+    crate::tuning::CASES_MOST_DEPTH < proof::search::MOST_CASES_DEPTH as usize
+        && 2 * crate::tuning::CASES_LEMMA_COPIES <= proof::search::LEMMA_COPIES
+);

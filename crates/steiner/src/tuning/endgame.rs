@@ -87,8 +87,9 @@ pub(crate) const STREETS_PLACE_STEPS: u64 = 2;
 /// With a reach a search gets that again for each so many of its leaves.
 pub(crate) const CASES_LEAVES_PER_BUDGET: usize = 2;
 /// The checker takes no more. A search may become a lemma, which lies one level deeper.
-pub(crate) const CASES_MOST_DEPTH: usize = proof::search::MOST_CASES_DEPTH as usize - 1;
-pub(crate) const CASES_MOST_LEMMAS: usize = proof::search::MOST_LEMMAS;
+pub(crate) const CASES_MOST_DEPTH: usize = 23;
+/// All lemmas together have at most so many times the graph's arcs. The checker takes twice that, since their tolls reach further.
+pub(crate) const CASES_LEMMA_COPIES: usize = 4;
 /// Each leaf holds an LP.
 pub(crate) const CASES_MOST_LEAVES: usize = 256;
 /// A search with so many is given up if its core then grows threefold in vain.

@@ -30,6 +30,7 @@ impl State<'_> {
             streets: Streets::new(self.entries, &self.problem.is_leaf, dual.root),
             proved: &mut self.proved,
             lemmas: Vec::new(),
+            kept: 0,
             whole: &self.node,
             open: OnceCell::new(),
             numbers: OnceCell::new(),

@@ -7,7 +7,7 @@ use super::whole::{Search, Start, Whole};
 use crate::lp::cases::{Case, Cases, Decisions, Leaf, Lemma};
 use crate::lp::cut_lp::CutLp;
 use crate::lp::digraph::Arc;
-use crate::tuning::{CASES_BLOCKING_SHARE, CASES_MERGED_SHARE, CASES_MOST_DEPTH, CASES_MOST_LEMMAS};
+use crate::tuning::{CASES_BLOCKING_SHARE, CASES_LEMMA_COPIES, CASES_MERGED_SHARE, CASES_MOST_DEPTH};
 
 impl Whole {
     /// Two searches can hold the two ends of one choice, and each then finds a way that the other has priced.
@@ -17,8 +17,11 @@ impl Whole {
         let mut left = Vec::from_iter(std::mem::take(searches).into_iter().map(Some));
         for (own, values) in idle {
             let Some(search) = &left[*own] else { continue };
+            let kept: usize = lemmas.iter().map(|lemma| lemma.cases.arcs.len()).sum();
             let others = left.iter().enumerate().filter_map(|(index, other)| Some((index, other.as_ref()?)));
-            let others = others.filter(|other| other.0 != *own && lemmas.len() < CASES_MOST_LEMMAS);
+            let others = others.filter(|other| {
+                other.0 != *own && kept + other.1.cases.arcs.len() <= CASES_LEMMA_COPIES * aim.len()
+            });
             let excesses = others.map(|(index, other)| (other.cases.excess(values, aim).abs(), index));
             let Some((excess, index)) = excesses.max_by(|a, b| a.0.total_cmp(&b.0)) else { continue };
             // The gap that the other still has would have to be closed in each leaf.

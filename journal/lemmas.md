@@ -1,0 +1,3 @@
+# Searches that block each other are merged without loss
+
+To follow.
