@@ -4,7 +4,7 @@
 
 **Decision.** Each area goes at its own pace, its solver pauses and never restarts, and a hard area keeps its old border until that costs more than its own gap. [The manual](../docs/internals/areas.md) has the method. The rounds are in 898ca383.
 
-Its rules for ending a rehearsal, and for merging, were [superseded](prices-at-borders.md). The million is an invented country with 487 exchanges. Figures are single runs, unless they say otherwise.
+Its rules for ending a rehearsal, and for merging, were [superseded](prices-at-borders.md). So were [those for a proof](proving-a-country.md). The million is an invented country with 487 exchanges. Figures are single runs, unless they say otherwise.
 
 ## What the log showed
 

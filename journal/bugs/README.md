@@ -696,6 +696,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [The simulator lost sight of a copy that had outlived damage to its disk](a-check-lost-sight-of-a-copy.md) | Fixed |
 | [A job that was placed in another site could wait two seconds for its file](a-claim-overtook-its-job-at-the-gateway.md) | Fixed |
 | [A machine that was cloned from another's whole disk shared its identity](a-cloned-disk-shares-its-identity.md) | Fixed |
+| [A cold copy replaced an area's solver](a-cold-copy-replaced-an-areas-solver.md) | Fixed |
 | [Behind one address, a command stays with a peer that is cut off](a-command-stays-with-a-cut-off-peer.md) | Fixed |
 | [A directory that was copied to a new address left a dead machine on the list](a-copied-directory-leaves-a-dead-machine.md) | Fixed |
 | [A copied directory believed that it had missed a machine's revocation](a-copied-disk-took-itself-for-late.md) | Fixed |
