@@ -531,6 +531,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [A free cable with no place panicked the plan](a-free-cable-with-no-place-panicked.md) | Fixed |
 | [A peer whose disk is full keeps every new file in memory](a-full-disk-fills-the-memory.md) | Fixed |
 | [A peer whose disk is full claims presolves and never starts them](a-full-disk-holds-an-easy-job-up.md) | Fixed |
+| [A helper rebuilt a place's chains, and the job failed](a-helper-rebuilt-a-places-chains.md) | Fixed |
 | [A job was set aside for a cursor that a cancelled job had left](a-job-was-blamed-for-an-idle-cursor.md) | Fixed |
 | [A job was set aside for the memory of the job before it](a-job-was-blamed-for-the-last-ones-cursor.md) | Fixed |
 | [A KML number was text under its shown name](a-kml-number-was-text-under-its-shown-name.md) | Fixed |

@@ -15,6 +15,8 @@ use std::ops::Range;
 
 const NOWHERE: u32 = u32::MAX;
 
+/// They travel whole. Their graph may have lost edges since, and would then give others.
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(super) struct Chains {
     /// Its arcs are the chains. It has no leaves, and nothing is ever ruled out in it.
     pub junctions: Digraph,
@@ -31,14 +33,6 @@ pub(super) struct Chains {
     /// Those of each leaf, and where each vertex's begin.
     inlets: Vec<Inlet>,
     first_inlets: Vec<u32>,
-    are_long: bool,
-    has_taps: bool,
-}
-
-/// What another machine needs, beside their graph, to make the same chains.
-#[derive(serde::Serialize, serde::Deserialize)]
-pub(super) struct Outline {
-    is_junction: Vec<bool>,
     are_long: bool,
     has_taps: bool,
 }
@@ -67,15 +61,6 @@ impl Chains {
     /// Those of a place that has some of these chains whole.
     pub fn of_place(&self, place: &Digraph, is_junction: Vec<bool>) -> Self {
         Self { are_long: self.are_long, ..Self::with_taps(place, is_junction, self.has_taps) }
-    }
-
-    pub fn outline(&self, digraph: &Digraph) -> Outline {
-        let is_junction = digraph.vertices().map(|vertex| self.junction(vertex).is_some()).collect();
-        Outline { is_junction, are_long: self.are_long, has_taps: self.has_taps }
-    }
-
-    pub fn of_outline(digraph: &Digraph, Outline { is_junction, are_long, has_taps }: Outline) -> Self {
-        Self { are_long, ..Self::with_taps(digraph, is_junction, has_taps) }
     }
 
     /// Every other vertex is a leaf, or lies along a street.

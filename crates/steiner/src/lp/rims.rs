@@ -14,7 +14,7 @@ use std::collections::BinaryHeap;
 pub(super) type Chain = u32;
 
 /// A way from a junction to a sink that passes no other junction.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(super) struct Inlet {
     pub junction: Vertex,
     /// The arc on which the tree serves the sink. `None` if the junction is the sink.

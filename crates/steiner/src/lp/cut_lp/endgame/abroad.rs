@@ -8,7 +8,7 @@ use super::quota::Quota;
 use super::tips::{Goal, Tip};
 use crate::effort::Effort;
 use crate::graph::{Graph, Vertex};
-use crate::lp::chains::{Chains, Outline};
+use crate::lp::chains::Chains;
 use crate::lp::cut_lp::CutLp;
 use crate::lp::cut_lp::state::Origin;
 use crate::lp::digraph::{Arc, Digraph};
@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 struct Place {
     digraph: Digraph,
     has_prizes: bool,
-    chains: Option<Outline>,
+    chains: Option<Chains>,
     feeds: bool,
     paid: Vec<f64>,
     rows: Written,
@@ -71,7 +71,7 @@ impl Origin {
             let block = block(&Place {
                 digraph: digraph.clone(),
                 has_prizes: digraph.with_prizes.is_some(),
-                chains: chains.as_ref().map(|chains| chains.outline(digraph)),
+                chains: chains.as_deref().cloned(),
                 feeds: *feeds,
                 paid: steps.frozen_duals().collect(),
                 rows: table.write(&[], true),
@@ -87,7 +87,6 @@ impl Place {
     fn read(self) -> (CutLp, Vec<Row>) {
         let Self { mut digraph, has_prizes, chains, feeds, paid, rows } = self;
         digraph.with_prizes = has_prizes.then(|| Graph::new(0, vec![], vec![]).into());
-        let chains = chains.map(|outline| Chains::of_outline(&digraph, outline));
         let own = CutLp::with_rows(digraph, None, feeds, vec![]);
         let steps = own.steps.beside(paid, chains.as_ref());
         (CutLp { steps, chains: chains.map(Into::into), is_place: true, ..own }, rows.read(&[]).into_rows())
