@@ -252,6 +252,11 @@ impl Client {
         from_json(&self.fail_over(&call).await?)
     }
 
+    /// What comes before the first call. It takes three round trips to the farthest peer, so a caller may begin it early.
+    pub async fn meet_peers(&self) {
+        self.has_asked_around.get_or_init(|| self.ask_around()).await;
+    }
+
     /// A revoked machine will not say that it is.
     async fn ask_around(&self) {
         if self.peers.len() > 1 {
@@ -270,7 +275,7 @@ impl Client {
         call: &Call,
         send: impl Fn(&'a str, Pulse) -> Outcome,
     ) -> Result<T, Error> {
-        self.has_asked_around.get_or_init(|| self.ask_around()).await;
+        self.meet_peers().await;
         let Self { peers, connections, favourite, .. } = self;
         let race = Race { peers, connections, favourite, expected: call.expected };
         // The time that a file or a reply was on its way was no outage. Only the first round counts so, or there were no end.

@@ -21,7 +21,7 @@ const TEXT_HELD: u64 = 512 << 20;
 /// A lone file of this size is left to the peer's check, which is the same. Two in a row would cost seconds.
 const LARGE_FILE_BYTES: usize = 16 << 20;
 
-/// For each byte, a map with groups or prizes takes about so many times as long as a plain one.
+/// For each edge, a map with groups or prizes takes about so many times as long as a plain one.
 const SLOWNESS_OF_SITES: usize = 8;
 
 /// A file that has passed its check.
@@ -99,9 +99,13 @@ fn read(
     }
     let loaded = Loaded::parse(&text, settings).and_then(|loaded| loaded.check_for_fleet().map(|()| loaded));
     let loaded = loaded.map_err(|fault| format!("{}: {fault}", path.display()))?;
-    let is_plain = loaded.file().is_none_or(|file| file.sites().are_plain());
-    let length = text.len() * if is_plain { 1 } else { SLOWNESS_OF_SITES };
-    Ok((text, length))
+    Ok((text, length_of_job(&loaded)))
+}
+
+/// By edges, since most of an imported file's bytes are its legend.
+fn length_of_job(loaded: &Loaded) -> usize {
+    let slowness = |file: &steiner::Instance| if file.is_plain() { 1 } else { SLOWNESS_OF_SITES };
+    loaded.file().map_or(0, |file| file.graph().edges().len() * slowness(file))
 }
 
 /// The files of these sizes, each with whether its text may be held until all have been checked.
@@ -136,4 +140,22 @@ fn the_largest_go_first_and_packing_waits_only_for_what_may_be_held() {
         in_order(&[1, TEXT_HELD + 1, TEXT_HELD - 2, 2]),
         [(1, false), (2, true), (3, true), (0, false)]
     );
+}
+
+#[test]
+fn groups_in_disguise_go_before_a_larger_plain_map() {
+    let length = |edges: &[(u32, u32, u32)], terminals: &[u32]| {
+        let nodes = edges.iter().map(|edge| edge.0.max(edge.1)).max().unwrap();
+        let lines = String::from_iter(edges.iter().map(|(from, to, cost)| format!("E {from} {to} {cost}\n")));
+        let sites = String::from_iter(terminals.iter().map(|site| format!("T {site}\n")));
+        let (edges, terminals) = (edges.len(), terminals.len());
+        let text = format!(
+            "SECTION Graph\nNodes {nodes}\nEdges {edges}\n{lines}END\nSECTION Terminals\nTerminals {terminals}\n{sites}END\nEOF\n"
+        );
+        length_of_job(&Loaded::parse(text.as_bytes(), Settings::default()).unwrap())
+    };
+    let road = |length| Vec::from_iter((1..length).map(|from| (from, from + 1, 1)));
+    let drops = (1..9).flat_map(|site| [site, site + 1].map(|tap| (tap, 10 + site, 10_000)));
+    let with_drops = Vec::from_iter(road(10).into_iter().chain(drops));
+    assert!(length(&with_drops, &Vec::from_iter((11..19).chain([1]))) > length(&road(100), &[1, 100]));
 }

@@ -291,6 +291,11 @@ impl Instance {
         &self.sites
     }
 
+    /// Whether it has no groups or prizes, stated or in disguise, and one root at most.
+    pub fn is_plain(&self) -> bool {
+        self.sites.are_plain() && self.model.graph.roles().next().is_none()
+    }
+
     /// This instance does not keep that rule: see [`crate::Ruled`].
     pub fn routes(&self) -> Option<&Routes> {
         self.routes.as_ref()

@@ -79,10 +79,15 @@ pub fn run(args: Args) -> Result<Exit> {
     peer::Allocator::suit_maps();
     args.plan_files.warn_of_idle_detail();
     let own_file = args.plan_files.are_wanted().then(|| args.file_of_the_plan()).transpose()?;
-    let files = batch::check(&args.files, args.settings().solver()?, args.solving.open_start()?)?;
-    files.iter().filter_map(|file| file.as_ref().err()).for_each(|fault| eprintln!("error: {fault}"));
-    let Ok(submissions) = files.into_iter().collect::<Result<Vec<_>, _>>() else { return Ok(Exit::BadInput) };
+    let (paths, settings, start) =
+        (args.files.clone(), args.settings().solver()?, args.solving.open_start()?);
+    let check = move || {
+        let files = batch::check(&paths, settings, start)?;
+        files.iter().filter_map(|file| file.as_ref().err()).for_each(|fault| eprintln!("error: {fault}"));
+        anyhow::Ok(files.into_iter().collect::<Result<Vec<_>, _>>().ok())
+    };
     if let Some(file) = own_file {
+        let Some(submissions) = check()? else { return Ok(Exit::BadInput) };
         match (&file, &args.files[0]) {
             (Some(file), _) => args.plan_files.try_out(file)?,
             (None, path) if path.is_file() => args.plan_files.try_out(&Input::text(path)?)?,
@@ -92,6 +97,9 @@ pub fn run(args: Args) -> Result<Exit> {
         return submissions.into_iter().next().map_or(Ok(Exit::Done), |job| draw(&args, job, file));
     }
     args.remote.session(async |session| {
+        let client = session.client.clone();
+        tokio::spawn(async move { client.meet_peers().await });
+        let Some(submissions) = tokio::task::spawn_blocking(check).await?? else { return Ok(Exit::BadInput) };
         let (screen, uploads) = (MultiProgress::new(), Semaphore::new(BYTES_AT_ONCE as usize));
         let bytes: usize = submissions.iter().map(|job| job.bytes).sum();
         let client = session.client.clone().for_batch(bytes.min(BYTES_AT_ONCE as usize));
