@@ -241,10 +241,8 @@ in_beats! {
     short_slice = 1 / 5;
     /// A job is new until it has had a thread for this long. Most easy ones need less, even on a busy machine.
     head_start = 6;
-    /// A presolve that has run for this long is worth a machine of its own. Moving one takes about a beat.
+    /// A presolve that has run for this long is worth a machine of its own, and a standby. Moving one takes about a beat.
     long_presolve = 3;
-    /// And after this long a standby, unless it is large. Half of a quarter's maps have ended by then.
-    second_attempt = 3 / 2;
     /// How long a job holds memory that another is waiting for. Its work may take half of that to be rescued.
     room_turn = 30;
     /// A worker spends at most this much of a beat on a job's outlook, so that its own subtree does not fall far behind.

@@ -73,16 +73,10 @@ impl Pool {
 
 /// An idle peer of the planner's site, or of the next if it is alone there. A root that is shared as tasks has none.
 fn drawn(job: &Job, is_idle: impl Fn(PeerId) -> bool, overlay: &Overlay, out: &Outbox) -> Option<PeerId> {
-    // Unless the job is large it waits for no draft, since a second seed wins only if it begins soon (journal/standby.md).
-    let (is_large, timing) = (job.fit.is_large(), &out.timing);
-    let (age, calm) = match is_large {
-        true => (timing.long_presolve(), timing.block_kept()),
-        false => (timing.second_attempt(), timing.silence()),
-    };
     let is_due = (job.plans.put_off().is_some()
-        || job.plans.draft().map_or(!is_large, |(_, draft)| !is_bookmark(&draft)))
-        && job.elapsed(out) >= age
-        && !job.hints.was_invited_within(calm, out)
+        || job.plans.draft().is_some_and(|(_, draft)| !is_bookmark(&draft)))
+        && job.elapsed(out) >= out.timing.long_presolve()
+        && !job.hints.was_invited_within(out.timing.block_kept(), out)
         && !job.hints.restrictions.alone
         && job.is_up_to_date();
     let planner = overlay.roster.peer_of(job.hints.presolver(out).filter(|_| is_due)?)?;
