@@ -139,8 +139,8 @@ impl Matrix {
 fn sums<Entries>(block: &[Entries], term: impl Fn(&Entries, usize) -> f32) -> Block {
     let mut sums = [0.0; LANES];
     for entries in block {
-        for lane in 0..LANES {
-            sums[lane] += term(entries, lane);
+        for (lane, sum) in sums.iter_mut().enumerate() {
+            *sum += term(entries, lane);
         }
     }
     sums

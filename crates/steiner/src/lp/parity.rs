@@ -6,7 +6,7 @@
 //! An equation with much slack is a *rider*. Pivots are added to it, and it to nothing, since no sum has room for two.
 
 use crate::effort::Effort;
-use crate::tuning::{Halving, PARITY_SKETCH_WORDS};
+use crate::tuning::{Halving, PARITY_KEPT_ROOM, PARITY_SKETCH_WORDS};
 use rand::Rng;
 use search::mix;
 use std::collections::BinaryHeap;
@@ -133,7 +133,7 @@ impl System {
         }
         self.lists[start as usize..].sort_unstable();
         let mut end = start as usize;
-        for index in end..self.lists.len() {
+        for index in start as usize..self.lists.len() {
             let repeats = end > start as usize && self.lists[end - 1] == self.lists[index];
             self.lists[end] = self.lists[index];
             end = if repeats { end - 1 } else { end + 1 };
@@ -188,8 +188,7 @@ impl System {
             if own.len() <= halving.longest {
                 own.sort_unstable();
             }
-            let name =
-                own.iter().fold(is_odd.into(), |name, &it| name ^ (mix(u64::from(it) + 1) as u32) << 1);
+            let name = own.iter().fold(is_odd.into(), |name, &it| name ^ name_of(it));
             let (start, length, space, weight, next, wanted) = (0, 0, 0, 0.0, NONE, NONE);
             elimination.sums.push(Sum {
                 small,
@@ -220,6 +219,10 @@ fn equations_of(sum: u32, history: &[[u32; 2]]) -> Vec<usize> {
         }
     }
     equations
+}
+
+fn name_of(variable: u32) -> u32 {
+    (mix(u64::from(variable) + 1) as u32) << 1
 }
 
 /// The numbers that are in just one of two sorted lists.
@@ -302,6 +305,22 @@ impl Elimination {
             (large.len() as u16, std::mem::replace(&mut firsts[large[0] as usize], index));
     }
 
+    /// Lets a sum whose first variable nothing cancels ride on, with that taken off its room.
+    fn keep(&mut self, index: u32, variable: usize) {
+        let Self { values, sums, lists, firsts, halving, .. } = self;
+        let sum = &mut sums[index as usize];
+        let room = sum.room - values[variable];
+        if halving.has_riders()
+            && sum.length > 1
+            && room > (PARITY_KEPT_ROOM * sum.room).max(1.0 - halving.most_slack)
+        {
+            (sum.room, sum.weight, sum.start, sum.length, sum.space) =
+                (room, f32::INFINITY, sum.start + 1, sum.length - 1, sum.space - 1);
+            sum.name ^= name_of(variable as u32);
+            sum.next = std::mem::replace(&mut firsts[lists[sum.start as usize] as usize], index);
+        }
+    }
+
     fn run(&mut self, effort: &mut Effort) {
         let (mut rivals, mut merged) = (vec![], vec![0; 2 * self.halving.longest]);
         for variable in 0..self.firsts.len() {
@@ -312,7 +331,10 @@ impl Elimination {
             rivals.extend(all.filter(|&sum| sums[sum as usize].room > 0.0));
             let weight = |sum: u32| sums[sum as usize].weight;
             let least = rivals.iter().min_by(|&&a, &&b| weight(a).total_cmp(&weight(b)));
-            let Some(&least) = least.filter(|&&least| weight(least).is_finite()) else { continue };
+            let Some(&least) = least.filter(|&&least| weight(least).is_finite()) else {
+                rivals.iter().for_each(|&index| self.keep(index, variable));
+                continue;
+            };
             let (pivot, mut work) = (sums[least as usize], 0);
             for &index in rivals.iter().filter(|&&index| index != least) {
                 let sum = &mut self.sums[index as usize];
@@ -322,6 +344,9 @@ impl Elimination {
                 (sum.small, sum.name, sum.made) =
                     (sum.small.plus(pivot.small), sum.name ^ pivot.name, self.history.len() as u32 - 1);
                 self.file(index, large);
+            }
+            if pivot.name % 2 == 1 {
+                self.keep(least, variable);
             }
             if !effort.spend(work) {
                 return;

@@ -97,3 +97,32 @@ pub(super) fn halve<'a>(rows: impl Iterator<Item = &'a Row>, values: &[f64]) -> 
     }
     Row::new(Kind::Rounded((least + 1).div_euclid(2)), plus, minus)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each site of an odd ring needs one of two streets. The values are a cover, with a little of all halves mixed in.
+    #[test]
+    fn the_cut_of_an_odd_ring_is_found_however_close_the_values_are_to_a_cover() {
+        let (random, effort) = (&mut Pcg64Mcg::seed_from_u64(0), &mut Effort::new(u64::MAX, &|| false));
+        for (count, share) in (3..16).step_by(2).flat_map(|count| [1.0, 0.5, 0.2, 0.05].map(|it| (count, it)))
+        {
+            let rows =
+                Vec::from_iter((0..count).map(|at| Row::new(Kind::Cut(at), [at, (at + 1) % count], [])));
+            let turn = random.random_range(0..count);
+            let value = |at: u32| (1.0 - share) * f64::from((at + turn) % count % 2 == 0) + share / 2.0;
+            let (values, rows) = (Vec::from_iter((0..count).map(value)), Vec::from_iter(&rows));
+            let (own, limits) = ((&values[..], &Pools::default(), None), (Halving::STREETS, 4, usize::MAX));
+            let cuts = violated_cuts(&rows, own, limits, random, effort);
+            let is_whole_ring =
+                |cut: &Row| cut.least() as u32 == count / 2 + 1 && cut.plus().len() == rows.len();
+            assert!(cuts.iter().any(is_whole_ring), "{count} streets, {share} of halves");
+            for set in 0..1u32 << count {
+                let values = Vec::from_iter((0..count).map(|at| f64::from(set >> at & 1)));
+                let is_cover = rows.iter().all(|row| row.slack(&values) >= 0.0);
+                assert!(!is_cover || cuts.iter().all(|cut| cut.slack(&values) >= 0.0), "{count}: {set:b}");
+            }
+        }
+    }
+}

@@ -10,6 +10,8 @@ pub(crate) const EVENING_MOST_JUNCTIONS: usize = 8;
 pub(crate) const ZERO_HALF_PASSES: [usize; 2] = [3, 8];
 /// An arc this close to 0 or 1 is left out of the elimination.
 pub(crate) const ZERO_HALF_NEGLIGIBLE: f32 = 0.002;
+/// A sum rides on past a variable that leaves it this share of its room.
+pub(crate) const PARITY_KEPT_ROOM: f32 = 0.4;
 pub(crate) const PARITY_SKETCH_WORDS: usize = 4;
 
 /// Which sums of rows are sought, for one kind of graph.
