@@ -22,7 +22,7 @@ use serde_bytes::ByteBuf;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use steiner::{Assurance, Settings};
 
 pub struct Bounding {
@@ -40,6 +40,8 @@ struct Open {
     subproblem: Block,
     window: Window,
     attempt: Option<Attempt>,
+    /// When it was cut out, or its last attempt ended.
+    idle_since: Instant,
 }
 
 /// Each vertex of an area, and the parent that it wishes for.
@@ -102,7 +104,8 @@ impl Bounding {
         let cut_out = |(area, members): (Area, Vec<Vertex>)| {
             let scene = Scene { relaxed: Some((area, partition, &prices)), ..division.scene(None) };
             let (own, window) = scene.whole(&members);
-            (area, own.site_count(), Open { subproblem: Block::new(encode(&own)), window, attempt: None })
+            let subproblem = Block::new(encode(&own));
+            (area, own.site_count(), Open { subproblem, window, attempt: None, idle_since: Instant::now() })
         };
         let members = Vec::from_iter(partition.members(is_wanted));
         let areas: Vec<_> = members.into_par_iter().with_max_len(1).map(cut_out).collect();
@@ -150,7 +153,8 @@ impl Bounding {
         let firsts = in_use(&untried) + allowances.iter().map(|it| it.threads).sum::<usize>();
         let reserved = firsts.min(reserved).max(for_windows);
         let free = threads.all.saturating_sub(in_use(&tried) + reserved);
-        allowances.extend(pace.further(&tried, is_idle, free, threads));
+        let idle_for = |area: Area| is_idle(area).then(|| self.open[&area].idle_since.elapsed());
+        allowances.extend(pace.further(&tried, idle_for, free, threads));
 
         let task = |Allowance { area, threads: own, time }| {
             let (open, shown) = (&self.open[&area], self.shown(area));
@@ -179,7 +183,7 @@ impl Bounding {
             let Some(solved) = attempt.output()? else { continue };
             let Some(solved) = solved else { return Ok(None) };
             ended.push((area, attempt.threads(), solved));
-            open.attempt = None;
+            (open.attempt, open.idle_since) = (None, Instant::now());
         }
         ended
             .into_iter()

@@ -4,8 +4,8 @@ use crate::partition::Shown;
 use crate::rehearsal::Terms;
 use crate::tuning::{
     AGE_PER_ATTEMPT, COST_PER_LEAST_GAP, EASY_SITES, FIRST_THREADS, KEPT_SITES_PER_THREAD, LEAST_TIME,
-    LONG_ATTEMPT, MOST_ROUNDS, MOST_WINDOW_PATIENCE, REHEARSAL_PER_SLICE, REHEARSAL_TIME, SCALING,
-    SITES_PER_THREAD, TIME_PER_SITE, WORK_PER_THREAD,
+    LONG_ATTEMPT, LONGEST_IDLE, MOST_ROUNDS, MOST_WINDOW_PATIENCE, REHEARSAL_PER_SLICE, REHEARSAL_TIME,
+    SCALING, SITES_PER_THREAD, TIME_PER_SITE, WORK_PER_THREAD, WORK_TO_KEEP_WARM,
 };
 use crate::watershed::Area;
 use search::Cost;
@@ -93,12 +93,13 @@ impl Pace {
         areas.iter().map(allowance).collect()
     }
 
-    /// For those `open` areas that are `idle`, the most promising first, until `free` threads are taken.
+    /// For those `open` areas that are idle, the most promising first, until `free` threads are taken.
+    /// One whose solver a helper is about to forget gets its turn anyway.
     /// A gap falls about as fast as its work grows. So their sum is least if work goes by the root of gap times work.
     pub fn further(
         &self,
         open: &[(Area, &Shown)],
-        is_idle: impl Fn(Area) -> bool,
+        idle_for: impl Fn(Area) -> Option<Duration>,
         mut free: usize,
         all: Threads,
     ) -> Vec<Allowance> {
@@ -107,15 +108,39 @@ impl Pace {
         let weight = |own: &Shown| (gap(own) * own.work.as_secs_f64()).sqrt();
         let per_weight = all.all as f64 / open.iter().map(|it| weight(it.1)).sum::<f64>();
         let promise = |own: &Shown| gap(own) / own.age.as_secs_f64();
-        let mut idle = Vec::from_iter(open.iter().filter(|it| is_idle(it.0)));
-        idle.sort_by(|a, b| promise(b.1).total_cmp(&promise(a.1)));
-        let allowance = |&(area, own): &(Area, &Shown)| {
+        let is_cooling = |area, own: &Shown| {
+            all.all > all.here && own.work > WORK_TO_KEEP_WARM && idle_for(area) > Some(LONGEST_IDLE)
+        };
+        let idle = open.iter().filter(|it| idle_for(it.0).is_some());
+        let mut idle = Vec::from_iter(idle.map(|&(area, own)| (is_cooling(area, own), area, own)));
+        idle.sort_by(|a, b| b.0.cmp(&a.0).then(promise(b.2).total_cmp(&promise(a.2))));
+        let allowance = |(is_cooling, area, own): (bool, Area, &Shown)| {
             let threads = all.for_area(weight(own) * per_weight, own.sites, own.work);
             let longest = LONG_ATTEMPT.0.max(own.age.mul_f64(LONG_ATTEMPT.1));
             let time = own.age.mul_f64(AGE_PER_ATTEMPT).min(longest).max(LEAST_TIME / self.haste);
             let rest = free.saturating_sub(threads);
-            (std::mem::replace(&mut free, rest) > 0).then_some(Allowance { area, threads, time })
+            (std::mem::replace(&mut free, rest) > 0 || is_cooling).then_some(Allowance {
+                area,
+                threads,
+                time,
+            })
         };
         idle.into_iter().map_while(allowance).collect()
     }
+}
+
+#[test]
+fn a_city_gets_a_turn_before_its_helper_forgets_it_though_no_thread_is_free() {
+    let shown = |seconds| {
+        let (age, sites) = (Duration::from_secs(seconds), 100_000);
+        Shown { sites, attempts: 1, age, work: age, cost: 1 << 30, bound: 1 << 29, receipt: None }
+    };
+    let (pace, town, city) = (Pace::new(&[100_000], 64, 0, 1), shown(5), shown(100));
+    let idle_for = |area| Some(Duration::from_secs([20, 20, 2][area as usize]));
+    let turns = |all| {
+        let turns =
+            pace.further(&[(0, &town), (1, &city), (2, &city)], idle_for, 0, Threads { all, here: 8 });
+        Vec::from_iter(turns.iter().map(|it| it.area))
+    };
+    assert_eq!((turns(64), turns(8)), (vec![1], vec![]));
 }

@@ -45,6 +45,9 @@ pub const AGE_PER_ATTEMPT: f64 = 0.4;
 pub const CATCHING_UP: f64 = 1.5;
 /// But threads pass to another area only between attempts. So it ends after this time, or that part if it is longer.
 pub const LONG_ATTEMPT: (Duration, f64) = (Duration::from_secs(5), 0.1);
+/// A helper forgets a block after 30 s, and the solver with it. So an area that has had so much work waits no longer than this.
+pub const WORK_TO_KEEP_WARM: Duration = Duration::from_secs(40);
+pub const LONGEST_IDLE: Duration = Duration::from_secs(18);
 /// A small area that stays open may have another thread for so much work.
 pub const WORK_PER_THREAD: Duration = Duration::from_secs(4);
 /// An area's claim on threads is as if its gap were at least this part of its cost.

@@ -105,11 +105,14 @@ impl Dispatch {
         self.recalled = out.now();
     }
 
-    /// The helper that ran the last task on its place. It is worth a wait there, but not behind a wide task.
+    /// The helper that ran the last task on its place. It is worth a wait there, but only a wide task waits behind a wide one.
+    /// Elsewhere that would take minutes to catch up.
     fn home(&self, name: Name, able: &[(PeerId, usize)], out: &Outbox) -> Option<PeerId> {
         let open = self.open.get(&name).filter(|open| open.holders.is_empty())?;
         let &(home, _) = able.iter().find(|it| Some(it.0) == self.shipping.home(&open.task))?;
-        (self.helpers[&home].has_room(2) && self.suits(&name, home, out)).then_some(home)
+        let helper = &self.helpers[&home];
+        let waits = open.task.threads() > 1 && helper.wide_load() <= helper.threads;
+        (waits || helper.has_room(2) && self.suits(&name, home, out)).then_some(home)
     }
 
     /// The helper for a task that may want several threads, which is `first` unless another has more for it.

@@ -67,3 +67,18 @@ fn no_second_copy_takes_a_home_and_a_task_at_its_home_gets_none() {
     bench.wait(Duration::from_secs(4));
     assert_eq!(bench.holders(next), [home]);
 }
+
+#[test]
+fn a_wide_task_waits_at_its_home_behind_one_other_but_not_two() {
+    let mut bench = Bench::new();
+    let mut finish = |place| {
+        let task = bench.post(place, 0, 8);
+        bench.finish(task)
+    };
+    let homes = Vec::from_iter((1..=7).map(|place| (place, finish(place))));
+    let at = |home: PeerId| Vec::from_iter(homes.iter().filter(|it| it.1 == home).map(|it| it.0));
+    let home = homes.iter().map(|it| it.1).max_by_key(|&home| at(home).len()).unwrap();
+    let tasks = Vec::from_iter(at(home)[..3].iter().map(|&place| bench.post(place, 1, 8)));
+    let is_at_home = Vec::from_iter(tasks.into_iter().map(|task| bench.holders(task) == [home]));
+    assert_eq!(is_at_home, [true, true, false]);
+}
