@@ -16,6 +16,7 @@ use crate::{Budget, ImportError};
 use rayon::prelude::*;
 
 const ITEMS_PER_BATCH: usize = 16;
+const SITES_PER_ROOM: usize = ITEMS_PER_BATCH << 13;
 const NONE: u32 = u32::MAX;
 
 pub struct Graph<'a> {
@@ -149,16 +150,19 @@ impl<'a> Graph<'a> {
             }
             Ok((batch.made, crossings))
         };
-        make_room(&mut whole.draft.edges, served.par_iter().map(|own| own.1.drops.len()).sum());
-        make_room(&mut whole.draft.legend, served.par_iter().filter(|own| !own.1.drops.is_empty()).count());
-        let (starts, mut crossings) =
-            (Vec::from_iter((0..served.len()).step_by(ITEMS_PER_BATCH)), HashMap::default());
-        budget.pipe(&starts, of_sites, |&start, (made, own)| {
-            budget.tell(Stage::Graph, start, served.len());
-            whole.take(made);
-            crossings.extend(own);
-            Ok(())
-        })?;
+        let mut crossings = HashMap::default();
+        // The streets' memory comes back meanwhile.
+        for (some, first) in served.chunks(SITES_PER_ROOM).zip((0..).step_by(SITES_PER_ROOM)) {
+            make_room(&mut whole.draft.edges, some.par_iter().map(|own| own.1.drops.len()).sum());
+            make_room(&mut whole.draft.legend, some.par_iter().filter(|own| !own.1.drops.is_empty()).count());
+            let starts = Vec::from_iter((first..first + some.len()).step_by(ITEMS_PER_BATCH));
+            budget.pipe(&starts, of_sites, |&start, (made, own)| {
+                budget.tell(Stage::Graph, start, served.len());
+                whole.take(made);
+                crossings.extend(own);
+                Ok(())
+            })?;
+        }
         Ok(crossings)
     }
 
