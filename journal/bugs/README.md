@@ -609,6 +609,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [One line of a legend made `what-if` take 173 MB for three edges](legend-makes-a-variant-large.md) | Fixed |
 | [A listing ran on for over a minute past its time limit](listing-ignores-the-stop.md) | Fixed |
 | [A peer that had lost the added sites asked for them at one start only](lost-sites-were-asked-for-only-once.md) | Fixed |
+| [Many roots flooded the routes in turn](many-roots-flooded-the-routes-in-turn.md) | Fixed |
 | [Many threads that began together, or one long step, took a peer past its `--memory`](many-threads-start-past-the-memory.md) | Fixed |
 | [`check` kept a copy of the graph for each `Detach`](moved-pieces-kept-their-memory.md) | Fixed |
 | [A disk with no room for a job's file passed `/readyz`, and became a keeper](nearly-full-disk-counts-as-well.md) | Fixed |

@@ -10,7 +10,7 @@ use receipt::{Place, hash};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 
 /// Beyond every route, and far from overflow.
 pub(crate) const FAR: u64 = 1 << 62;
@@ -207,12 +207,15 @@ impl Network {
     ///
     /// Each root searches by itself, and goes on from every vertex whose route it has shortened. So whoever gave a vertex its last
     /// route has tried all arcs from there, in whatever order they took turns. They advance in steps, which only saves work.
+    /// A file can make them undo each other's work again and again, so after some passes' worth one plain search does the rest.
     fn distances(&self, has_edge: impl Fn(usize) -> bool + Sync) -> Vec<u64> {
         let first = |vertex: usize| AtomicU64::new(if self.points[vertex].is_root { 0 } else { FAR });
         let distances = each(self.is_large(), self.points.len(), first);
+        let spent = AtomicUsize::new(0);
+        let is_wasteful = |work: usize| spent.load(Relaxed) + work > 16 * self.arcs.len();
         let advance = |heap: &mut BinaryHeap<Reverse<(u64, Vertex)>>, reach: u64| {
             // A street with no fork is followed at once, and again if its other end does better.
-            let mut ahead = None;
+            let (mut ahead, mut work) = (None, 0);
             while let Some(Reverse((distance, vertex))) =
                 ahead.take().or_else(|| (heap.peek()?.0.0 <= reach).then(|| heap.pop())?)
             {
@@ -220,7 +223,9 @@ impl Network {
                     continue;
                 }
                 let mut streets = 0;
-                for arc in self.all_into(vertex).filter(|&arc| has_edge(arc as usize / 2)) {
+                for arc in
+                    self.all_into(vertex).inspect(|_| work += 1).filter(|&arc| has_edge(arc as usize / 2))
+                {
                     let (next, further) = (self.tail(arc), distance + self.length(arc));
                     let (point, known) = (self.point(next), &distances[next as usize]);
                     streets += usize::from(!point.is_group);
@@ -231,16 +236,24 @@ impl Network {
                         heap.extend(ahead.replace(Reverse((further, next))));
                     }
                 }
-                heap.extend(ahead.take_if(|own| streets > 2 || own.0.0 > reach));
+                heap.extend(ahead.take_if(|own| streets > 2 || own.0.0 > reach || is_wasteful(work)));
             }
+            spent.fetch_add(work, Relaxed);
         };
         let roots = (0..).zip(&self.points).filter(|(_, point)| point.is_root);
         let mut heaps = Vec::from_iter(roots.map(|(root, _)| BinaryHeap::from([Reverse((0, root))])));
         while let Some(least) = heaps.iter().filter_map(|heap| Some(heap.peek()?.0.0)).min() {
-            let step = |heap| advance(heap, least + least / 4);
+            let step = |heap| {
+                if !is_wasteful(0) {
+                    advance(heap, least + least / 4);
+                }
+            };
             match self.is_large() {
                 true => heaps.par_iter_mut().with_max_len(1).for_each(step),
                 false => heaps.iter_mut().for_each(step),
+            }
+            if is_wasteful(0) {
+                advance(&mut heaps.drain(..).flatten().collect(), FAR);
             }
             heaps.retain(|heap| !heap.is_empty());
         }
@@ -280,5 +293,34 @@ impl Network {
 
     pub fn root(&self) -> Place {
         Place::root(self.fingerprint)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn roots_that_outbid_each_other_do_not_each_search_everything() {
+        let (roots, hub) = (3000, 6000);
+        let spokes =
+            (0..roots).flat_map(|root| [(root, roots + root, 1_000_000), (roots + root, hub, roots - root)]);
+        let edges = spokes.chain((hub..hub + roots).map(|vertex| (vertex, vertex + 1, 1)));
+        let edges = Vec::from_iter(edges.map(|(a, b, length)| Edge { ends: [a, b], cost: 1, length }));
+        let junction = Point {
+            is_root: false,
+            is_group: false,
+            candidate: 0,
+            limit: FAR - 1,
+            absence: None,
+            shortest: FAR,
+        };
+        let points =
+            Vec::from_iter((0..=hub + roots).map(|vertex| Point { is_root: vertex < roots, ..junction }));
+        let network = Network::of_edges(edges, points.len());
+        let (network, work) = (Network { points, ..network }, AtomicUsize::new(0));
+        let distances = network.distances(|_| work.fetch_add(1, Relaxed) < usize::MAX);
+        assert_eq!(distances.last(), Some(&(1_000_001 + u64::from(roots))));
+        assert!(work.into_inner() < 20 * network.arcs.len());
     }
 }
