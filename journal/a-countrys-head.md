@@ -59,4 +59,4 @@ The gate that checks each drawn plan costs about 0.4 s and 50 MB, and that was n
 | With no rule, the ceiling from the first forest | Not built. About 2 of the 9.4 s |
 | Reading the sites beside the roads, and starting the checker with the parse | Not built |
 
-The outputs of 29 imports and their plans, of real towns and of five kinds of country, were compared with those of the build before, and so were the GeoPackages of one and three million. All were the same, byte for byte.
+The outputs of 29 imports and their plans, of real towns and of five kinds of country, were compared with those of the build before, and so were the GeoPackages of one and three million. All files were the same, byte for byte, until a fix to shared trenches changed the one with protection. Four imports printed other text, probably their progress, which goes by the clock: the two that were run again printed the same.

@@ -28,6 +28,7 @@ pub enum Tree {
     Passed(Box<Passed<'static>>),
 }
 
+#[allow(clippy::large_enum_variant, reason = "there is one at a time")]
 pub enum Drawn {
     Whole(Plan),
     Spooled(Plan<Spool>),

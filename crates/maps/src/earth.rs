@@ -126,7 +126,8 @@ impl Plane {
         const STEP: f64 = 1e-3;
         const REMEMBERED: usize = 1 << 10;
         // It takes two geodesics, and a building's doors, or the sites within a reach, are asked about again and again.
-        thread_local!(static KNOWN: Box<[Cell<(f64, [f64; 2])>]> = vec![Cell::new((f64::NAN, [0.0; 2])); REMEMBERED].into());
+        type Scale = (f64, [f64; 2]);
+        thread_local!(static KNOWN: Box<[Cell<Scale>]> = vec![Cell::new((f64::NAN, [0.0; 2])); REMEMBERED].into());
         let place = latitude.to_bits().wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - REMEMBERED.ilog2());
         KNOWN.with(|all| {
             let known = &all[place as usize];
