@@ -10,7 +10,7 @@ use search::Cost;
 use serde::{Deserialize, Serialize};
 
 /// Raised when a root is saved otherwise within one release.
-const LAYOUT: u8 = 5;
+const LAYOUT: u8 = 6;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct PausedRoot {

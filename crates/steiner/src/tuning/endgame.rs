@@ -55,6 +55,8 @@ pub(crate) const PLACE_HOPS: u32 = 2;
 /// With drops, a place of over twice so many rows is not split. Once its cuts stop paying, it is cut into cells of this size.
 /// Nor does a search take in other doubt beyond twice so many edges, but for crumbs.
 pub(crate) const CELL_MOST_ROWS: usize = if cfg!(test) { 300 } else { 20_000 };
+/// A place that would give no more is one doubt, whose cells would only block each other. It is then split as it is.
+pub(crate) const CELL_FEWEST_CELLS: usize = if cfg!(test) { 2 } else { 5 };
 /// Cuts break most of it up by themselves, and cells block each other. So it gets all its rounds, until a pass leaves this share.
 pub(crate) const CELL_DUE_LEAVES: f64 = 0.97;
 /// An arc that agrees with the best tree ties a row to its street by this much, and each tie is misjudged by up to e to this power.
@@ -115,7 +117,7 @@ pub(crate) const CASES_LEMMA_SHARE: f64 = 0.5;
 pub(crate) const CASES_MOST_TRIES_AT_ONCE: usize = 4;
 /// With drops, a leaf screens so many vertices for a split, and up to the second if it has two threads for each.
 pub(crate) const SCREEN_FEWEST_VERTICES: usize = 3;
-pub(crate) const SCREEN_MOST_VERTICES: usize = 6;
+pub(crate) const SCREEN_MOST_VERTICES: usize = 12;
 /// The best is judged after so many rounds.
 pub(crate) const SCREEN_ROUNDS: u32 = 3;
 /// Their scores are products of two shares of the gap, which count as at least the first. The second ends the

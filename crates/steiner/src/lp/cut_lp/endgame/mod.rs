@@ -124,7 +124,9 @@ impl Endgame {
 
     fn begin_pass(&mut self, dearest: Cost, effort: &mut Effort) -> Pass {
         let (allowed, idle) = (self.allowed(dearest), self.idle_passes().min(ENDGAME_MOST_IDLE_PASSES[0]));
-        let Survey { gap, cores, .. } = self.survey(allowed, PLACE_HOPS + idle, effort);
+        // Splits raise a town's bound slowly, and that is no sign of too narrow a core.
+        let further = if self.has_split && self.whole.relaxation.has_taps() { idle.min(1) } else { idle };
+        let Survey { gap, cores, .. } = self.survey(allowed, PLACE_HOPS + further, effort);
         self.whole.relaxation.round_values();
         let (edges, count) = (self.whole.relaxation.digraph.edge_count() as u64, cores.len().max(1) as f64);
         let little = allowed / (20.0 + 4.0 * count);
@@ -133,7 +135,13 @@ impl Endgame {
         let much = (gap * ENDGAME_SKIPPED_SHARE.min(0.3 / count)).max(little);
         Pass::new(
             cores,
-            Goal { much, little, budget: budget * u64::from(u32::from(!self.is_wide()) + idle), rounds: 1 },
+            Goal {
+                much,
+                little,
+                budget: budget * u64::from(u32::from(!self.is_wide()) + idle),
+                has_stalled: idle > 0 || self.whole.has_cells(),
+                rounds: 1,
+            },
         )
     }
 

@@ -74,6 +74,8 @@ pub(super) struct Goal {
     pub little: f64,
     /// No split is tried once they have taken this work.
     pub budget: u64,
+    /// Whether the cuts of a large place have stopped paying.
+    pub has_stalled: bool,
     /// Those that a leaf has in one step.
     pub rounds: u32,
 }

@@ -46,6 +46,7 @@ impl Small<'_> {
         let has_reach = self.whole.relaxation.has_long_chains();
         let most = if has_reach { CASES_MOST_UNRIPE_ROWS_OF_A_REACH } else { CASES_MOST_UNRIPE_ROWS };
         let awaits_cells = self.whole.relaxation.has_taps()
+            && !goal.has_stalled
             && self.place.core.search.is_none()
             && self.place.rows.len() > 2 * CELL_MOST_ROWS;
         goal.budget > 0 && !awaits_cells && (self.place.is_ripe || self.place.rows.len() <= most)
