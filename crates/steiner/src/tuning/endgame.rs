@@ -53,10 +53,11 @@ pub(crate) const PLACE_TOLERANCE: f64 = 0.02;
 /// Its core reaches so many edges beyond those, and one more after each idle pass. Four would join most places.
 pub(crate) const PLACE_HOPS: u32 = 2;
 /// With drops, a place of over twice so many rows is not split. Once its cuts stop paying, it is cut into cells of this size.
+/// A smaller one is mostly one doubt, whose cells would only block each other (journal/lemmas.md).
 /// Nor does a search take in other doubt beyond twice so many edges, but for crumbs.
-pub(crate) const CELL_MOST_ROWS: usize = if cfg!(test) { 300 } else { 20_000 };
-/// A place that would give no more is one doubt, whose cells would only block each other. It is then split as it is.
-pub(crate) const CELL_FEWEST_CELLS: usize = if cfg!(test) { 2 } else { 5 };
+pub(crate) const CELL_MOST_ROWS: usize = if cfg!(test) { 300 } else { 50_000 };
+/// Searches with more edges than this in their cores go on for as long as they can split.
+pub(crate) const STREETS_MANY_SEARCHED_EDGES: usize = if cfg!(test) { 300 } else { 20_000 };
 /// Cuts break most of it up by themselves, and cells block each other. So it gets all its rounds, until a pass leaves this share.
 pub(crate) const CELL_DUE_LEAVES: f64 = 0.97;
 /// An arc that agrees with the best tree ties a row to its street by this much, and each tie is misjudged by up to e to this power.

@@ -6,7 +6,7 @@ use crate::disjoint_sets::DisjointSets;
 use crate::lp::chains::Chains;
 use crate::lp::digraph::Arc;
 use crate::lp::place::{Ground, Ledger};
-use crate::tuning::{CELL_FEWEST_CELLS, CELL_LEAST_TIE, CELL_TIE_NOISE};
+use crate::tuning::{CELL_LEAST_TIE, CELL_TIE_NOISE};
 use rustc_hash::FxHashMap;
 
 const NOWHERE: u32 = u32::MAX;
@@ -32,7 +32,7 @@ impl Cells<'_> {
         let mut streets = vec![NOWHERE; self.ledger.aim.len() / 2];
         edges.iter().for_each(|&edge| streets[edge as usize] = self.street(chains, edge).unwrap_or(0));
         let (sizes, ties) = self.weigh(&streets, chains.count() / 2);
-        if sizes.iter().sum::<usize>() <= CELL_FEWEST_CELLS * self.most_rows {
+        if sizes.iter().sum::<usize>() <= 2 * self.most_rows {
             return vec![edges];
         }
         let (mut sets, mut cells) = (self.gather(sizes, ties), FxHashMap::<u32, Vec<u32>>::default());

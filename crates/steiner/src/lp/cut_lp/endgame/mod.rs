@@ -30,10 +30,10 @@ use crate::graph::Graph;
 use crate::heuristic::Tree;
 use crate::lp::exact_dual::ExactDual;
 use crate::tuning::{
-    CASES_LEAST_WORK, CASES_WORK_PER_EDGE, CELL_DUE_LEAVES, CELL_MOST_ROWS, ENDGAME_CLOSED,
-    ENDGAME_IDLE_LEAVES, ENDGAME_MOST_IDLE_PASSES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL,
-    ENDGAME_SKIPPED_SHARE, ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE,
-    STREETS_CASES_WORK_FACTOR,
+    CASES_LEAST_WORK, CASES_WORK_PER_EDGE, CELL_DUE_LEAVES, ENDGAME_CLOSED, ENDGAME_IDLE_LEAVES,
+    ENDGAME_MOST_IDLE_PASSES, ENDGAME_PRIZE_ROUNDS, ENDGAME_REGION_SHORTFALL, ENDGAME_SKIPPED_SHARE,
+    ENDGAME_WIDE_GAP, PLACE_HOPS, POLISH_MOST_RUNS, REACH_REGION_SIZE, STREETS_CASES_WORK_FACTOR,
+    STREETS_MANY_SEARCHED_EDGES,
 };
 pub(crate) use abroad::Tightening;
 use pass::Pass;
@@ -229,7 +229,7 @@ impl Endgame {
     fn has_stalled(&self) -> bool {
         let searched = self.whole.searches.iter().map(|search| search.core.len()).sum::<usize>();
         let most = ENDGAME_MOST_IDLE_PASSES[usize::from(self.is_wide())];
-        match self.whole.relaxation.has_taps() && searched > CELL_MOST_ROWS {
+        match self.whole.relaxation.has_taps() && searched > STREETS_MANY_SEARCHED_EDGES {
             true => self.idle_passes() >= 2 * most && !self.has_split,
             false => self.idle_passes() >= most,
         }
