@@ -85,6 +85,8 @@ None of these was committed.
 
 ## What is left
 
+[Lemmas](lemmas.md) have since made a merge lossless.
+
 - **Neighbouring searches still block each other.** Each leaf solves all of its place again, so a search's charges freeze its whole core, though its splits move only a part of it. A neighbour then finds ties everywhere in there, and grows into it.
   The gains of four vertices in one cell nearly added up, so searches that kept to their splits' own surroundings would not need to multiply. Charges as rows with a multiplier of their own would do the same.
 - A merge still drops the smaller search. Late in a large area, a gap of a few thousand or less then costs minutes. Negotiating should be tried again there: the trial had few such merges.

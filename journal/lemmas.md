@@ -51,3 +51,25 @@ Twelve cities and small towns took the same work as before within a tenth, but f
 - **A side's first round says little.** Of 24 vertices, the best took its side from 193,000 to 175,000 in one round, and to 41,000 in two. Those near a half gained least, about 12,000 a side.
 - **Steps on the doubt alone** saved a tenth of a side's work, since most of its rows are in doubt.
 - **Not built:** one LP over all leaves, in which the charges are duals, so that neighbours would negotiate in every step. Its leaves need a weight each, which the steps do not have. Nor pseudo-costs, with ten splits in a town.
+
+## Cells, again
+
+With the better cuts a town's doubt falls apart by itself, and what stays together is one doubt. In the hardest town of three countries, with 33,000 sites, cells of 12,000 edges grew over each other to 50,000 and 75,000, where the whole doubt had 31,000.
+So cells now have 50,000 rows, not 20,000, and a place of up to 100,000 is searched as one. It is also split sooner, which uses more threads than its rounds can.
+
+| Its gap after about 100 billion units, in two runs on two threads | | |
+|---|---|---|
+| Cells of 20,000 rows | 99,000 | 62,000 |
+| Of 50,000 | 28,000 | 40,000 |
+
+On one thread, `town-29000` took 23 billion for 30, and three other towns the same as before or a little less. Two more were unfinished with either when we stopped them.
+In the same change, a pass that has split a town's leaves widens its cores by one edge at most, and a leaf screens up to twelve vertices if there are threads for them. Those were not measured alone.
+
+## What is left
+
+- **That town of 33,000 was never proved in our runs,** which had 150 to 220 billion units and ended 360 to 60,000 short. Its best tree comes late: three to five times it gained 10,000 to 52,000 after the splits had begun.
+  And a round of one leaf passes over 90,000 rows for about 100 fractional junctions, so a split costs 7 to 10 billion units.
+- **A search's exact bound can be a few units below its own account.** It was 2.5 in `town-15000` with tiny cells, and the whole bound was 24 short in a town of 70,000. The root then rules out nearly all, and the rest begins cold: 3 s in both.
+  A recount in floating point, in the whole's numbers, agrees with the account. So the loss lies in how `exact_dual.rs` prices a leaf. No bound is wrong by it.
+- **A leaf has no endgame of its own,** so doubts still multiply within one search.
+- **The checker takes a dual's leaves one after the other,** at 0.1 to 0.3 s each.
