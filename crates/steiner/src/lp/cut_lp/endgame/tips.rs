@@ -1,7 +1,6 @@
 //! The leaves of a place's search, each with an LP of its own.
 
 use super::quota::Quota;
-use super::trials::Trial;
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::lp::cut_lp::CutLp;
@@ -37,6 +36,9 @@ pub(super) struct Tip {
     pub trials: Vec<Trial>,
     pub is_screening: bool,
 }
+
+/// A split that is being tried. Its side without the vertex comes first.
+pub(super) type Trial = (Vertex, [Tip; 2]);
 
 /// The searches that a leaf takes as they are.
 #[derive(serde::Serialize, serde::Deserialize)]

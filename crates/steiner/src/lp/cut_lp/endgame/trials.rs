@@ -3,16 +3,13 @@
 //! With drops it is strong branching (Applegate and others 1995): each candidate's sides get one round, and only the
 //! best goes on. See `journal/dense-areas.md`.
 
-use super::tips::{Goal, Tip};
+use super::tips::{Goal, Tip, Trial};
 use crate::effort::Effort;
 use crate::graph::Vertex;
 use crate::tuning::{
     CASES_LEAST_GAIN, CASES_MOST_TRIES_AT_ONCE, SCREEN_FEWEST_VERTICES, SCREEN_GOOD_ENOUGH,
     SCREEN_LEAST_GAIN, SCREEN_MOST_VERTICES, SCREEN_ROUNDS, SCREEN_TIE,
 };
-
-/// Its side without the vertex comes first.
-pub(super) type Trial = (Vertex, [Tip; 2]);
 
 impl Tip {
     /// How many splits it tries at least, and at most at once.
