@@ -368,3 +368,45 @@ fn two_built_drops_from_one_corner_of_an_exchange_are_two_routes() {
     next.assert_costs(0.0);
     assert!([first, next].iter().all(|plan| plan.those("kind", "site")[1]["exposed"] != true));
 }
+
+/// A protected plan on what is left of a real town, and what it costs once it is built. Places are in degrees.
+fn given_back(roads: &[(&str, &[[f64; 2]])], exchange: [f64; 2], site: [f64; 2]) -> f64 {
+    let road =
+        |(class, line): &(&str, &[[f64; 2]])| feature("LineString", json!(line), json!({"highway": class}));
+    let sites = [(exchange, json!({"source": 1})), (site, json!({"protect": 1}))];
+    let town = Town {
+        roads: layer(roads.iter().map(road)),
+        sites: layer(sites.map(|(at, terms)| feature("Point", json!(at), terms))),
+        tariffs: Some("class,price\nprimary,120\npath,25\nfootway,40\ndrop,30\n*,55"),
+        ..Town::default()
+    };
+    Town { existing: Some(town.plan().geopackage), ..town }.plan().cost
+}
+
+#[test]
+fn two_built_drops_that_share_less_than_a_metre_stay_two_routes() {
+    let (top, foot) = ([1.6637781, 42.579704], [1.6640739, 42.5774666]);
+    let roads: [(_, &[_]); 4] = [
+        ("primary", &[top, [1.6630365, 42.57778], foot]),
+        ("residential", &[[1.6629655, 42.5788598], top]),
+        ("residential", &[foot, [1.6634217, 42.5780084], [1.6634372, 42.5781353], [1.6636724, 42.5785271]]),
+        ("path", &[[1.6626301, 42.5780298], [1.6629655, 42.5788598]]),
+    ];
+    assert_eq!(given_back(&roads, [1.6634615, 42.5781649], [1.6530367, 42.5829251]), 0.0);
+}
+
+#[test]
+fn a_line_beside_two_of_a_built_ring_does_not_put_them_in_one_trench() {
+    let [north, east] = [[6.0883311, 50.7705447], [6.0892852, 50.7698865]];
+    let [west, south, bend] = [[6.0883875, 50.7698882], [6.0888711, 50.7695421], [6.0890803, 50.7697198]];
+    let roads: [(_, &[_]); 7] = [
+        ("footway", &[[6.0878858, 50.7701996], west]),
+        ("residential", &[north, east]),
+        ("living_street", &[west, south]),
+        ("residential", &[bend, east]),
+        ("residential", &[north, [6.0883716, 50.7705949], [6.0894137, 50.7716579]]),
+        ("residential", &[south, bend]),
+        ("footway", &[[6.0883005, 50.7705116], [6.0881669, 50.770577]]),
+    ];
+    assert_eq!(given_back(&roads, [6.088637, 50.7707354], [6.0891202, 50.7700866]), 0.0);
+}

@@ -43,6 +43,8 @@ pub struct Line {
     /// If not, it is a route that was given only by its ends, or as a straight line between two towns.
     pub is_drawn: bool,
     pub is_forced: bool,
+    /// It is built, or costs nothing.
+    pub is_free: bool,
     /// Lines are in one block if a cycle has both.
     pub block: u32,
     /// Of existing cable.
@@ -50,6 +52,11 @@ pub struct Line {
 }
 
 impl Line {
+    /// Whether an earlier plan dug it, and it lies on a built ring.
+    pub fn is_settled(&self) -> bool {
+        self.kind == Kind::Dug && self.is_in_ring
+    }
+
     pub fn is_built(&self) -> bool {
         matches!(self.kind, Kind::Duct | Kind::Dug)
     }
@@ -130,6 +137,7 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
             price,
             is_drawn,
             is_forced: stubs.contains_key(&edge),
+            is_free: matches!(kind, Kind::Duct | Kind::Dug) || draft.units(&draft.edges[edge].cost) == 0,
             block: blocks
                 [map.edges()[edge].0.into_iter().max_by_key(|&end| walk.entered[end as usize])? as usize],
             is_in_ring: is_in_ring[edge],

@@ -61,8 +61,18 @@ impl<'a> Sharing<'a> {
         let is_beside = |line: usize| self.overlaps[other].iter().any(|own| own.0 == line);
         let thirds =
             self.overlaps[one].iter().map(|own| own.0).filter(|&own| self.is_open(own) && is_beside(own));
-        let mut edges =
-            Vec::from_iter([one, other].into_iter().chain(thirds).map(|own| self.lines[own].edge));
+        let mut lines = vec![one, other];
+        for third in thirds {
+            // Two lines of a built ring that are apart stay so, whatever else runs beside both.
+            let is_apart = |&line: &usize| {
+                [line, third].iter().all(|&own| self.lines[own].is_settled())
+                    && !self.is_together.contains(&[line.min(third), line.max(third)])
+            };
+            if !lines.iter().any(is_apart) {
+                lines.push(third);
+            }
+        }
+        let mut edges = Vec::from_iter(lines.into_iter().map(|own| self.lines[own].edge));
         edges.sort_unstable();
         (self.is_open(one) && self.is_open(other)).then_some(edges)
     }
@@ -147,9 +157,12 @@ impl<'a> Sharing<'a> {
                 // A short piece of a built ring was no copy when that was planned.
                 let is_spared = sum(&pairs).weight < 1.0
                     && pairs.iter().all(|pair| all.lines[pair.0].is_in_ring && all.lines[pair.1].is_in_ring);
+                // Nor is it one if the way round must be dug.
+                let is_dug = pairs.iter().any(|pair| all.lines[pair.0].kind == Kind::Dug);
+                let is_fit = |edge| !is_dug || all.line(edge).is_none_or(|own| all.lines[own].is_free);
                 if !is_spared
                     && 2.0 * sum(&pairs).metres > street.metres
-                    && all.streets.has_bypass(street, BYPASS_METRES)
+                    && all.streets.has_bypass(street, BYPASS_METRES, is_fit)
                 {
                     all.give_way(pairs.iter().map(|pair| pair.0));
                 }
@@ -168,7 +181,7 @@ impl<'a> Sharing<'a> {
                 && roads.map(|pair| pair.1.metres).sum::<f64>() > self.lines[own].metres / 2.0
         };
         // After a plain tree, an exchange may need such a drop for its first ring.
-        let has_rings = self.lines.iter().any(|line| line.kind == Kind::Dug && line.is_in_ring);
+        let has_rings = self.lines.iter().any(Line::is_settled);
         let is_new = |&own: &usize| {
             let Line { edge, kind, metres, .. } = self.lines[own];
             let [from, to] = self.streets.ends[edge];
@@ -204,7 +217,9 @@ impl<'a> Sharing<'a> {
             let its = HashSet::from_iter(both[1].edges.iter().copied());
             left.retain(|pair| !its.contains(&self.lines[pair.1].edge));
             let mut pairs = self.pairs(&both[0]);
-            let of_the_street = sum(&pairs);
+            // Two streets of a built ring are judged by themselves: much that lies beside them now did not when it was planned.
+            let are_settled = self.lines[line].is_settled() && self.lines[other].is_settled();
+            let of_the_street = if are_settled { Overlap::default() } else { sum(&pairs) };
             pairs.retain(|pair| its.contains(&self.lines[pair.1].edge));
             if its.contains(&self.lines[line].edge) {
                 pairs.retain(|pair| pair.0 > pair.1);

@@ -137,8 +137,8 @@ impl Streets {
         Street { metres: street.edges.iter().map(|&edge| self.metres[edge]).sum(), ..street }
     }
 
-    /// Whether other open edges join its ends, by a way that is at most so many metres longer.
-    pub fn has_bypass(&self, street: &Street, slack: f64) -> bool {
+    /// Whether other open edges that are `fit` join its ends, by a way that is at most so many metres longer.
+    pub fn has_bypass(&self, street: &Street, slack: f64, is_fit: impl Fn(usize) -> bool) -> bool {
         let ([from, to], own) = (street.ends(), HashSet::from_iter(street.edges.iter().copied()));
         let (mut open, mut reached) =
             (BinaryHeap::from([Reverse((0f64.to_bits(), from))]), HashSet::default());
@@ -147,7 +147,7 @@ impl Streets {
                 return true;
             }
             if reached.insert(vertex) {
-                for &edge in self.edges[vertex].iter().filter(|edge| !own.contains(edge)) {
+                for &edge in self.edges[vertex].iter().filter(|&&edge| !own.contains(&edge) && is_fit(edge)) {
                     let further = f64::from_bits(metres) + self.metres[edge];
                     let next = Reverse((further.to_bits(), self.beyond(edge, vertex)));
                     open.extend((further <= street.metres + slack).then_some(next));
