@@ -661,6 +661,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A backup by hard links just before the upgrade makes every disk a copy](a-backup-by-links-passes-for-a-restore.md) | Cannot be fixed |
 | [With no capacities, a later quarter moves a built customer to another exchange, and says nothing](a-built-customer-changes-its-exchange-unsaid.md) | Open |
+| [A built drop that passes over a neighbour makes both sites `exposed`](a-built-drop-over-a-neighbour-exposes-both.md) | Open |
 | [A peer that is cut off still shows a job that the rest has forgotten](a-cut-off-peer-shows-a-forgotten-job.md) | Cannot be fixed |
 | [A prize just under the limit fails a job with capacities](a-dear-prize-fails-a-job-with-capacities.md) | Open |
 | [A cancel that was under way replaces a `time_limit` that was shown](a-late-cancel-replaces-a-time-limit.md) | Open |

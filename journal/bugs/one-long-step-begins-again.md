@@ -27,7 +27,7 @@ A life that short saves only its first turn, since the next draft waits for abou
 
 **Tried.** A limit of 0.4 s of work on each visit to a place. It was not kept: a short visit counts as an idle one, and a few of those end the endgame.
 
-**Not tried.** To save a search for trees.
+**Not tried.** To save a search for trees. That would lower the limit, and no more: a life that ends before it has read the file and the draft adds nothing, however short the steps are.
 
 **Test.** steiner: `a_pass_of_an_endgame_pauses_when_a_save_is_due`, `an_endgame_pauses_between_the_rounds_of_a_split`, `an_endgame_that_dies_at_every_pause_closes_as_many_roots_with_little_more_work`, `a_root_that_is_taken_over_is_saved_after_its_first_turn`.
 rules: `a_pass_that_is_stopped_goes_on_with_the_districts_that_are_left`. cli: `a_new_draft_or_plan_is_saved_before_any_other_save_is_due`. protocol: `a_checkpoint_holds_all_the_outputs_that_are_kept_and_fits_a_message`. The expected failure is `a_stopped_job_takes_along_all_outputs_since_a_draft`.

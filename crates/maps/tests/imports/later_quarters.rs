@@ -369,18 +369,21 @@ fn two_built_drops_from_one_corner_of_an_exchange_are_two_routes() {
     assert!([first, next].iter().all(|plan| plan.those("kind", "site")[1]["exposed"] != true));
 }
 
-/// A protected plan on what is left of a real town, and what it costs once it is built. Places are in degrees.
-fn given_back(roads: &[(&str, &[[f64; 2]])], exchange: [f64; 2], site: [f64; 2]) -> f64 {
+/// What is left of a real town. Places are in degrees, and all its sites are protected.
+fn cut(roads: &[(&str, &[[f64; 2]])], exchange: [f64; 2], sites: &[[f64; 2]]) -> Town {
     let road =
         |(class, line): &(&str, &[[f64; 2]])| feature("LineString", json!(line), json!({"highway": class}));
-    let sites = [(exchange, json!({"source": 1})), (site, json!({"protect": 1}))];
-    let town = Town {
+    let sites = sites.iter().map(|at| feature("Point", json!(at), json!({"protect": 1})));
+    Town {
         roads: layer(roads.iter().map(road)),
-        sites: layer(sites.map(|(at, terms)| feature("Point", json!(at), terms))),
-        tariffs: Some("class,price\nprimary,120\npath,25\nfootway,40\ndrop,30\n*,55"),
+        sites: layer([feature("Point", json!(exchange), json!({"source": 1}))].into_iter().chain(sites)),
+        tariffs: Some("class,price\nprimary,120\ntertiary,75\npath,25\nfootway,40\ndrop,30\n*,55"),
         ..Town::default()
-    };
-    Town { existing: Some(town.plan().geopackage), ..town }.plan().cost
+    }
+}
+
+fn given_back(town: Town) -> Solved {
+    Town { existing: Some(town.plan().geopackage), ..town }.plan()
 }
 
 #[test]
@@ -392,7 +395,7 @@ fn two_built_drops_that_share_less_than_a_metre_stay_two_routes() {
         ("residential", &[foot, [1.6634217, 42.5780084], [1.6634372, 42.5781353], [1.6636724, 42.5785271]]),
         ("path", &[[1.6626301, 42.5780298], [1.6629655, 42.5788598]]),
     ];
-    assert_eq!(given_back(&roads, [1.6634615, 42.5781649], [1.6530367, 42.5829251]), 0.0);
+    given_back(cut(&roads, [1.6634615, 42.5781649], &[[1.6530367, 42.5829251]])).assert_costs(0.0);
 }
 
 #[test]
@@ -408,5 +411,22 @@ fn a_line_beside_two_of_a_built_ring_does_not_put_them_in_one_trench() {
         ("residential", &[south, bend]),
         ("footway", &[[6.0883005, 50.7705116], [6.0881669, 50.770577]]),
     ];
-    assert_eq!(given_back(&roads, [6.088637, 50.7707354], [6.0891202, 50.7700866]), 0.0);
+    given_back(cut(&roads, [6.088637, 50.7707354], &[[6.0891202, 50.7700866]])).assert_costs(0.0);
+}
+
+#[test]
+fn a_built_drop_that_passes_over_a_neighbour_exposes_neither() {
+    let corner = [6.1005458, 50.7694079];
+    let roads: [(_, &[_]); 2] = [
+        ("tertiary", &[[6.0996304, 50.7692925], corner]),
+        ("residential", &[corner, [6.1004956, 50.7695598]]),
+    ];
+    let town = cut(&roads, [6.0994938, 50.7695401], &[[6.0996216, 50.7694769], [6.099632, 50.7694411]]);
+    let is_exposed = |plan: &Solved| plan.those("kind", "site").iter().any(|site| site["exposed"] == true);
+    assert!(!is_exposed(&town.plan()));
+    let next = given_back(town);
+    next.assert_costs(0.0);
+    known::fails("a-built-drop-over-a-neighbour-exposes-both", "they are exposed", || {
+        assert!(!is_exposed(&next), "they are exposed");
+    });
 }
