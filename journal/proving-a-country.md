@@ -47,7 +47,7 @@ A rehearsal had waited for a loss of a quarter of the areas' own gaps. So the la
 | A further attempt lasts 5 s, or a tenth of all before it, where it was four tenths | Threads pass on only between attempts. One of a town lasted 34 s | Not timed alone |
 | A small area that stays open may have a thread for each 4 s of its work | One of 13,000 sites could never have more than four | Not timed alone |
 | [Two that take up one attempt share its solver](bugs/a-cold-copy-replaced-an-areas-solver.md) | A town's third attempt began from nothing | |
-| For a gap under 0.05%, areas are as large as for 32 threads | Ten million premises reached 0.01% in 263 s on 32 cores, with areas of 250,000 sites, and in 339 s on 144, with smaller ones. On 888 the borders within the capital held 0.044% | Three million, with a limit of 187,500 sites for 60,000: the borders lost 0.0065% after one rehearsal, for 0.014% after two, and the first rehearsal took 24 s for 33 to 43. But the first bound waits for an area of 189,000 sites for 125,000. It has not run on a fleet |
+| For a gap under 0.05%, areas are as large as for 32 threads | Ten million premises reached 0.01% in 263 s on 32 cores, with areas of 250,000 sites, and in 339 s on 144, with smaller ones. On 888 the borders within the capital held 0.044% | Three million, with a limit of 187,500 sites for 60,000: the borders lost 0.0065% after one rehearsal, for 0.014% after two, and the first rehearsal took 24 s for 33 to 43. But the first bound waits for an area of 189,000 sites for 125,000. |
 | An offer or a check that gains an eighth of the gap waits only for the last to end | On 32 cores 0.1% came 4 to 7 s later than with 0.6, once 5 s after the last large area's first attempt. Such a chore waited three times as long as the last had taken | Not timed, and that cause is a guess |
 | A plan opens with the hashes that its last bound made | The checker wrote every area's file again, on one thread. The second million ended 4 s after its last bound | Not timed |
 
@@ -72,6 +72,19 @@ With revenues, a reach or ducts, 300,000 premises had 0.158, 0.050 and 0.676% af
 
 The machine's noise is a third, so only what has left the critical path counts as a gain. A profile of the rest is flat: no function has a tenth.
 
+## Ten million on 18 machines
+
+One run on 144 cores, with the changes above but for the shared solver and the prompt offers. It had 0.039% at 146 s and 0.015% at 259. The planner posted its first areas 46 s after it began: 14 s for the opening, 30 for nine rounds of windows and 2 to cut out.
+
+**Most further attempts at large areas began from nothing,** and took 25 to 77 s where a warm one took 5 to 17. Two rounds of windows waited 14 and 18 s for threads meanwhile.
+
+| Cause | Mend |
+|---|---|
+| The machine that had the solver was full at that moment, so the attempt went elsewhere at once | A wide task queues at its home, behind at most one machine's load of others |
+| An area waited 30 to 55 s for its turn, and its helper forgot the block | One that has had 40 s of work gets a turn within 18 s, though no thread is free |
+
+We read both causes from the attempts' times and machines. The mends have unit tests, and had not run on a fleet when this was written.
+
 ## What lost
 
 | Tried | What happened |
@@ -90,5 +103,5 @@ The machine's noise is a third, so only what has left the critical path counts a
 | Of | The measurement |
 |---|---|
 | Every million in 300 s | One place of one town. The borders are done after about 55 s on 32 cores |
-| Ten million's proof | Borders through a capital's core lose 1 to 2 million a move, in moves of 300 to 1,600 changes, and do not settle. Three million premises that began with small areas ended with two of 218,000 and 144,000 sites |
-| Ten million to 0.01% in 100 s | The planner's steps above still grow with the country: about 30 s, and nine rounds of windows besides. Then the largest area needs two or three attempts on one machine |
+| Ten million's proof | Borders through a capital's core lose 1 to 2 million a move, in moves of 300 to 1,600 changes, and do not settle. Three million premises that began with small areas ended with two of 218,000 and 144,000 sites, and ten million had 381,000 and 296,000 |
+| Ten million to 0.01% in 100 s | The planner's steps above still grow with the country, and with the windows take 46 s. The largest area's first attempt then takes 60 s on one machine, and the borders lose 0.014% until two more rehearsals have ended |
