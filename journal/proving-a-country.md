@@ -74,7 +74,7 @@ The machine's noise is a third, so only what has left the critical path counts a
 
 ## Ten million on 18 machines
 
-One run on 144 cores, with the changes above but for the shared solver and the prompt offers. It had 0.039% at 146 s and 0.015% at 259. The planner posted its first areas 46 s after it began: 14 s for the opening, 30 for nine rounds of windows and 2 to cut out.
+One run on 144 cores, with the changes above but for the shared solver and the prompt offers. It had 0.039% at 146 s and 0.01% at about 275, and ten areas were open at 545. The planner posted its first areas 46 s after it began: 14 s for the opening, 30 for nine rounds of windows and 2 to cut out.
 
 **Most further attempts at large areas began from nothing,** and took 25 to 77 s where a warm one took 5 to 17. Two rounds of windows waited 14 and 18 s for threads meanwhile.
 
@@ -82,8 +82,9 @@ One run on 144 cores, with the changes above but for the shared solver and the p
 |---|---|
 | The machine that had the solver was full at that moment, so the attempt went elsewhere at once | A wide task queues at its home, behind at most one machine's load of others |
 | An area waited 30 to 55 s for its turn, and its helper forgot the block | One that has had 40 s of work gets a turn within 18 s, though no thread is free |
+| Later, towns of 50,000 to 100,000 sites had one thread for minutes while half of the fleet idled. The cities' shares were far over a machine's eight, and nobody got the rest | What an area cannot use goes to the others. That also makes their tasks wide, so they stay at home |
 
-We read both causes from the attempts' times and machines. The mends have unit tests, and had not run on a fleet when this was written.
+We read these causes from the attempts' times and machines. The mends have unit tests, and had not run on a fleet when this was written.
 
 ## What lost
 

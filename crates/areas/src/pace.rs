@@ -106,7 +106,17 @@ impl Pace {
         // A proof waits for the last cent as for any other.
         let gap = |own: &Shown| own.gap().max(own.cost / COST_PER_LEAST_GAP) as f64;
         let weight = |own: &Shown| (gap(own) * own.work.as_secs_f64()).sqrt();
-        let per_weight = all.all as f64 / open.iter().map(|it| weight(it.1)).sum::<f64>();
+        let most = |own: &Shown| all.for_area(f64::MAX, own.sites, own.work) as f64;
+        // What an area cannot use goes to the others.
+        let mut claims = Vec::from_iter(open.iter().map(|it| (weight(it.1), most(it.1))));
+        claims.sort_by(|a, b| (b.0 / b.1).total_cmp(&(a.0 / a.1)));
+        let (mut left, mut weights) = (all.all as f64, claims.iter().map(|it| it.0).sum::<f64>());
+        for &(weight, most) in claims.iter().take(claims.len().saturating_sub(1)) {
+            if weight * left > most * weights {
+                (left, weights) = (left - most, weights - weight);
+            }
+        }
+        let per_weight = left / weights;
         let promise = |own: &Shown| gap(own) / own.age.as_secs_f64();
         let is_cooling = |area, own: &Shown| {
             all.all > all.here && own.work > WORK_TO_KEEP_WARM && idle_for(area) > Some(LONGEST_IDLE)
@@ -143,4 +153,19 @@ fn a_city_gets_a_turn_before_its_helper_forgets_it_though_no_thread_is_free() {
         Vec::from_iter(turns.iter().map(|it| it.area))
     };
     assert_eq!((turns(64), turns(8)), (vec![1], vec![]));
+}
+
+#[test]
+fn a_town_gets_the_threads_that_a_citys_machine_has_no_room_for() {
+    let shown = |gap: Cost| {
+        let (age, cost) = (Duration::from_secs(100), 1 << 30);
+        Shown { sites: 100_000, attempts: 1, age, work: age, cost, bound: cost - gap, receipt: None }
+    };
+    let (pace, city, town) = (Pace::new(&[100_000], 64, 0, 1), shown(1 << 29), shown(1));
+    let threads = |all| {
+        let (open, threads) = ([(0, &city), (1, &town)], Threads { all, here: 8 });
+        let turns = pace.further(&open, |_| Some(Duration::ZERO), all, threads);
+        Vec::from_iter(turns.iter().map(|it| it.threads))
+    };
+    assert_eq!([threads(11), threads(64)], [[8, 3], [8, 8]]);
 }
