@@ -67,9 +67,9 @@ In the same change, a pass that has split a town's leaves widens its cores by on
 
 ## What is left
 
-- **That town of 33,000 was never proved in our runs,** which had 150 to 220 billion units and ended 360 to 60,000 short. Its best tree comes late: three to five times it gained 10,000 to 52,000 after the splits had begun.
+- **That town of 33,000 takes 109 s on eight busy threads,** and 195 billion units, in the one run that we let end. The aim was 60 s. Its best tree comes late: three to five times it gained 10,000 to 52,000 after the splits had begun.
   And a round of one leaf passes over 90,000 rows for about 100 fractional junctions, so a split costs 7 to 10 billion units.
 - **A search's exact bound can be a few units below its own account.** It was 2.5 in `town-15000` with tiny cells, and the whole bound was 24 short in a town of 70,000. The root then rules out nearly all, and the rest begins cold: 3 s in both.
   A recount in floating point, in the whole's numbers, agrees with the account. So the loss lies in how `exact_dual.rs` prices a leaf. No bound is wrong by it.
 - **A leaf has no endgame of its own,** so doubts still multiply within one search.
-- **The checker takes a dual's leaves one after the other,** at 0.1 to 0.3 s each.
+- **The checker takes a dual's leaves one after the other,** at 0.1 to 0.3 s each. That town's last 9 s went into its proof and the check.
