@@ -45,13 +45,23 @@ fn hard_places(seed: u64) -> (Graph, Tree) {
 /// Three squares along a road, each with six streets of four points, and sites that are in reach of three points.
 /// The best tree is found by trying every way into the streets of each.
 fn squares(seed: u64) -> (Graph, Tree) {
+    squares_with(seed, 0)
+}
+
+/// The LP rules out the middle of one street in each, which breaks its chain.
+fn broken_squares(seed: u64) -> (Graph, Tree) {
+    squares_with(seed, 5000)
+}
+
+fn squares_with(seed: u64, bridge: u64) -> (Graph, Tree) {
     let random = &mut Pcg64Mcg::seed_from_u64(seed);
     let (mut edges, mut roles, mut inside) = (vec![], vec![], vec![]);
     for square in [0, 45, 90] {
         edges.extend((square > 0).then(|| Edge { ends: [square - 45, square], cost: 500 }));
         let (costs, point) = ([(); 24].map(|()| random.random_range(20..30u64)), |at: u32| square + 1 + at);
         let before = |at| if at % 4 == 0 { square } else { point(at - 1) };
-        let cost = |at: u32| costs[at as usize] + if at.is_multiple_of(4) { 200 } else { 0 };
+        let extra = |at: u32| if at.is_multiple_of(4) { 200 } else { bridge * u64::from(at == 2) };
+        let cost = |at: u32| costs[at as usize] + extra(at);
         edges.extend((0..24).map(|at| Edge { ends: [before(at), point(at)], cost: cost(at) }));
         let sites = [(); 20].map(|()| {
             let streets = rand::seq::index::sample(random, 6, 3).into_iter();
@@ -119,14 +129,15 @@ fn the_gains_of_places_add_up_to_a_bound_that_the_checker_passes() {
 fn leaves_that_travel_as_tasks_gain_as_much_and_pass_the_checker() {
     use search::tasks::{Board, Notice};
     let runner: search::tasks::Runner = |task, stop| crate::tasks::read(task, stop, super::Tightening::run);
-    for map in [hard_places, squares] {
+    let maps: [(fn(u64) -> _, _); 3] = [(hard_places, 20), (squares, 20), (broken_squares, 5)];
+    for (map, gain) in maps {
         let board = std::sync::Arc::new(Board::default());
         board.attend();
         let fleet = crate::share::Fleet { board: board.clone(), helpers: 5, runner };
         let (pool, _) = crate::share::growing_pool(1, 1, fleet).unwrap();
         let gaps = (0..12).map(|seed| pool.install(|| play(seed, &map(seed))));
         let open = gaps.fold([0, 0], |sums, gaps| [sums[0] + gaps[0], sums[1] + gaps[1]]);
-        assert!(20 * open[1] < open[0], "gaps of {open:?}");
+        assert!(gain * open[1] < open[0], "gaps of {open:?}");
         let finished = board.take_notices().into_iter().filter(|it| matches!(it, Notice::Finished(..)));
         assert!(finished.count() > 20);
     }
