@@ -51,6 +51,19 @@ Median seconds of a read of that job, on real peers. Each figure is one run.
 | Ballots, there | 1.6, 1.0, 0.7, 1.3 | 2.4, 1.9, 3.7, 2.5 | 5.8, 4.9, 4.8, 5.1 | 3 of these 4 |
 | With no second round | 0.6, 1.1 | 0.8, 1.5 | 2.9, all refused | 1 of 2 |
 | Fewer round trips | 1.3, 0.7 | 3.5, 0.8 | 6.4, 2.7 | 1 of 2 |
-| **And the rest** | 0.4, 0.6 | 0.7, 0.7 | 4.4, 2.3 | 2 of 2 |
+| **And the rest** | 0.4, 0.6, 0.9 | 0.7, 0.7, 1.1 | 4.4, 2.3, 2.8 | 3 of 3 |
 
 In the two runs that broke on the crowded machine, the keepers changed only 11 and 12 s after the restart. So a starved router breaks the promise with no ballots too.
+
+## What ballots cost a batch
+
+One build ran with the second round and without it. Six real peers behind shaped links shared four crowded cores, in alternate runs.
+
+| | With no second round | With it |
+|---|---|---|
+| 1,500 tiny jobs, until all are proved, s | 15.5, 15.5 | 17.1, 20.7 |
+| The peers' processor seconds for those | 47, 48 | 56, 66 |
+| A quarter's files are acknowledged, simulated on 6 and 21 peers, s | 4.25, 4.30 | 4.25, 4.30 |
+
+0.6 itself took 14.5 s and 43 processor seconds for that batch, with link-time optimisation, where this build took 17.2 and 53. For 40 files of a quarter's sizes that need no solving it took 5.4 and 5.9 s, against 5.5 and 5.8.
+**So a quarter loses nothing that can be measured, and a batch that is bound by its peers' processors loses a tenth to a third.** Each keeper votes twice in each round, once before its write and once after. The first of those could go in the second round. That was not tried.

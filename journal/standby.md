@@ -49,3 +49,10 @@ On four real one-thread peers, in one run each, fnl4461fst and rt04 took 19.3 an
 - With no idle machine, or within 30 s of a batch of tasks, there is no standby. A death then costs the time since the last draft, which [was up to 38 s](saved-roots.md) on one thread, and a slow planner stays slow.
 - A presolve that makes no draft gets none either.
 - `Presolver::follow` still weighs rival drafts piece by piece, as nine racers needed. It could be much simpler.
+
+## An earlier standby, for luck
+
+On two threads `aachen-reach100` took 2.6 to 3.5 billion units of work on eight seeds, and 10.0 on a ninth. There the endgame began with a tree that was 0.09% too dear, and a merge of two places' searches then took the gap from 85,000 to 219,000.
+A second seed that shares its trees would cure that, but a standby begins only 7 to 10 s in. The commit "Try a standby from 1.5 s on, with no draft" starts it sooner, and passed the 149 tests of the simulator that bear on it.
+
+**It was taken back, with no gain measured.** With the endgame's later changes the worst of twelve seeds took 5.0. And since [leaves are tasks](leaves-as-tasks.md), a standby on two real peers was ended by them up to four times in a job.

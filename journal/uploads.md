@@ -98,3 +98,21 @@ That million was acknowledged after 16.4 s through curl and 17.1 s through Pytho
 
 A quarter's last maps are those with groups or prizes, and they have a quarter of the largest file's bytes. So they left the client in the middle of the batch. A file with sites now counts eight times when it waits to be packed (`cli/batch.rs`),
 and the client's checks take their small blocks from mimalloc. By the timeline that is worth about 0.3 s. It was not timed.
+
+**It missed the two that matter.** `drops-demanding` and `optional-demanding` state their groups and prizes as plain terminals, and so were 25th and 31st. The client now asks the model, and goes by edges, since most of an imported file is its legend.
+It also meets its peers while it checks. That takes three round trips to the farthest, and was not timed alone.
+
+| Seconds until the first peer has checked it. Six peers and the client on four crowded cores, one run each | By bytes and stated sites | By edges and the model |
+|---|---|---|
+| The first upload begins | 1.4 | 0.8 |
+| `drops-demanding` | 4.0 | 1.4 |
+| `optional-demanding` | 5.9 | 1.7 |
+| All are acknowledged | 8.8 | 7.0 |
+
+The second run had a quieter machine, as its first row shows. On separate machines all checks end within about a second, so the gain there is less than that.
+
+## The limit of an acknowledgement
+
+A quarter packs to 47.5 MB, which two links of 50 Mbit/s carry in 3.8 s. Headers add about 7%, and two round trips follow. So it is 4.2 s after the first check ends.
+Files of those sizes that need no parsing took 5.4 to 5.9 s on six shaped peers, of which 0.7 passed before the first was acknowledged. Nine in ten had been by 4.3 to 4.8 s.
+Small files overtake large ones, so the last to cross has up to 4.4 MB, and takes 0.75 s on one link. That probably explains the rest. It was left, since [a quarter ends with its slowest solve](where-the-time-goes.md), seconds later.
