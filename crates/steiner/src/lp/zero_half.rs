@@ -111,7 +111,8 @@ mod tests {
             let rows =
                 Vec::from_iter((0..count).map(|at| Row::new(Kind::Cut(at), [at, (at + 1) % count], [])));
             let turn = random.random_range(0..count);
-            let value = |at: u32| (1.0 - share) * f64::from((at + turn) % count % 2 == 0) + share / 2.0;
+            let value =
+                |at: u32| (1.0 - share) * f64::from(((at + turn) % count).is_multiple_of(2)) + share / 2.0;
             let (values, rows) = (Vec::from_iter((0..count).map(value)), Vec::from_iter(&rows));
             let (own, limits) = ((&values[..], &Pools::default(), None), (Halving::STREETS, 4, usize::MAX));
             let cuts = violated_cuts(&rows, own, limits, random, effort);
