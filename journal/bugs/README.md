@@ -509,6 +509,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 |---|---|
 | [A blackout that also costs one disk of three, or one site's disks of two, needs an operator](a-blackout-and-a-wipe-need-an-operator.md) | Cannot be fixed |
 | [One blow that takes 8 of the 15 keepers stops a fleet of any size](a-blow-takes-most-keepers.md) | Open |
+| [A dense town with a reach and revenue gains its bound slowly](a-dense-town-with-revenue-gains-its-bound-slowly.md) | Open |
 | [A map of over 1,000 sites whose capacities no plan keeps runs until its limit](a-large-hopeless-map-never-ends.md) | Open |
 | [A bare majority refuses if the machine of one of its keepers has just rebooted](a-rebooted-keeper-makes-no-bare-majority.md) | Cannot be fixed |
 | [A refused upload that is not a large job is never swept](a-refused-small-file-is-never-swept.md) | Open |
