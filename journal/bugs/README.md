@@ -6,9 +6,12 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 
 | Bug | State |
 |---|---|
+| [Between towns, a built bridge meets the route beneath it](a-built-bridge-meets-the-route-beneath.md) | Open |
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
+| [A protected plan digs again if a house's built drop touches an exchange](a-house-behind-an-exchange-takes-its-drop.md) | Open |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
+| [One shared address lets a file of sites pass for exchanges](one-shared-address-hides-the-guard.md) | Open |
 | [A ban is proved to leave a protected site no plan, though it has another drop](a-ban-cuts-off-a-protected-site.md) | Fixed |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |

@@ -71,6 +71,10 @@ pub struct Args {
     #[arg(long, value_name = "ANSWER")]
     serve: Vec<String>,
 
+    /// Which roads or routes may be dug, where `import` asks: HEADING=VALUE, HEADING!=VALUE, or `all`
+    #[arg(long, value_name = "ANSWER")]
+    dig: Vec<String>,
+
     /// The day that dates in the files are held against, such as 2030-01-31 [default: today]
     #[arg(long, value_name = "DAY")]
     as_of: Option<Day>,
@@ -122,10 +126,6 @@ struct Roads {
     /// price `never` forbids a road [default: a metre costs 1]
     #[arg(long, value_name = "FILE")]
     tariffs: Option<PathBuf>,
-
-    /// Which lines are roads that may be dug, where `import` asks: HEADING=VALUE, HEADING!=VALUE, or `all`
-    #[arg(long, value_name = "ANSWER")]
-    dig: Vec<String>,
 
     /// A row of tariffs that means what it says, where `import` asks: its number, or `all`
     #[arg(long, value_name = "ROW", requires = "tariffs")]
@@ -280,7 +280,7 @@ impl Args {
                 decimal_mark,
                 columns: Renames::parse(&self.column)?,
                 built: self.built.clone(),
-                dig: self.roads.dig.clone(),
+                dig: self.dig.clone(),
                 serve: self.serve.clone(),
                 as_written: self.roads.as_written.clone(),
                 as_of: self.as_of,

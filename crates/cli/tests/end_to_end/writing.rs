@@ -408,3 +408,12 @@ fn an_answer_without_its_edges_has_whole_files() {
     let again = desk.run("plan q.stp p.parquet --json").exits(0).answer();
     assert_eq!(again["edges"], whole["edges"]);
 }
+
+#[test]
+fn the_question_about_routes_can_be_answered() {
+    let desk = Desk::new();
+    desk.write("towns.csv", "id,lat,lon\na,50,9\nb,50,9.1\n");
+    desk.write("routes.csv", "from,to,cost,status\na,b,1,rejected\na,b,10,approved\n");
+    desk.run("import --towns towns.csv --routes routes.csv --dig status=approved -o q.stp").exits(0);
+    assert_eq!(desk.run("solve q.stp --json").exits(0).answer()["cost"], 10);
+}

@@ -44,7 +44,7 @@ impl Import<'_> {
                     continue;
                 }
                 named.push((account, BTreeSet::from_iter(sites.table.renames.of_sites().map(|own| own.0))));
-                marks = marks.and(Marks::of(&sites.table, &sites.all));
+                marks = marks.and(Marks::of(&sites.table, &sites.all, &self.hints.columns));
                 kept.of_sites(&mut sites);
                 has_commas |= sites.table.places_have(DecimalMark::Comma);
                 let stated = sites.stated();

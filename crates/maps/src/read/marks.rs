@@ -3,7 +3,7 @@
 use super::gis::Purpose;
 use super::sheet::columns::SERVE;
 use super::site::Site;
-use super::table::{Cell, Table, yes_or_no};
+use super::table::{Cell, Renames, Table, yes_or_no};
 use crate::ImportError;
 
 /// What that column has, in one file or in several.
@@ -16,9 +16,10 @@ pub struct Marks {
 }
 
 impl Marks {
-    pub fn of(table: &Table, sites: &[Site]) -> Self {
+    pub fn of(table: &Table, sites: &[Site], renames: &Renames) -> Self {
         let declared = table.account.declared(Purpose::Sites, table.layer);
-        if !table.has(SERVE) && !declared.contains(SERVE[0]) {
+        let is_renamed = renames.all(SERVE[0]).any(|own| declared.contains(&own.to_lowercase()));
+        if !table.has(SERVE) && !declared.contains(SERVE[0]) && !is_renamed {
             return Self::default();
         }
         let cells = || table.rows.iter().map(|row| table.cell(row, SERVE));

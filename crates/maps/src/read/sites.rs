@@ -109,7 +109,7 @@ impl<'a> Sites<'a> {
                 "with `x` to the east, its first row lies at lat {latitude:.4}, lon {longitude:.4}"
             ));
         }
-        Marks::of(&table, &all).check()?;
+        Marks::of(&table, &all, &table.renames).check()?;
         let Standing { left, unwanted, headings } =
             Standing::of(&table, is_osm, are_exchanges, hints, budget)?;
         addresses::leave_out_non_premises(&table, left, &unwanted, &mut all)?;

@@ -45,15 +45,17 @@ pub fn leave_out_unwanted(
     notes: &mut Vec<String>,
     budget: &Budget,
 ) -> Result<Vec<String>, ImportError> {
+    let is_named = |heading: &str| hints.dig.iter().any(|own| is_about(&own.replacen("!=", "=", 1), heading));
     let is_read = |heading: &str| {
-        let is_named = hints.dig.iter().any(|own| is_about(&own.replacen("!=", "=", 1), heading));
-        is_named
+        is_named(heading)
             || hints.columns.all(STATUS).any(|own| is_same_word(own, heading))
             || has_heading(&OURS.headings.status, &heading.to_lowercase())
     };
     let fields = |row: &Row| {
         let mut fields = Some(table.fields(row)).filter(|own| !is_of_plan(own))?;
-        fields.retain(is_read);
+        // A plan's sheet of cables says so of what it would dig.
+        let is_new = fields.cell("status").as_deref() == Some("new") && !is_named("status");
+        fields.retain(|heading| is_read(heading) && !(is_new && heading == "status"));
         Some(fields)
     };
     let setting = Setting {

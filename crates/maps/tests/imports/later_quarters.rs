@@ -430,3 +430,40 @@ fn a_built_drop_that_passes_over_a_neighbour_exposes_neither() {
         assert!(!is_exposed(&next), "they are exposed");
     });
 }
+
+#[test]
+fn a_built_drop_that_touches_an_exchange_digs_nothing() {
+    let ring = [[250.0, 0.0], [500.0, 0.0], [500.0, 200.0], [250.0, 200.0], [250.0, 0.0]];
+    let exchanges = [[97.0, -10.0], [400.0, -10.0]].map(|at| point(at, json!({"source": 1})));
+    let houses = [[90.0, -40.0], [200.0, -10.0]].map(|at| point(at, json!({"protect": 1})));
+    let roads = lines(&[&[[100.0, 0.0], [250.0, 0.0]], &ring]);
+    let next = given_back(Town { roads, sites: layer([exchanges, houses].concat()), ..Town::default() });
+    known::fails("a-house-behind-an-exchange-takes-its-drop", "it digs", || {
+        assert!(next.cost == 0.0, "it digs")
+    });
+}
+
+#[test]
+fn a_built_bridge_meets_no_route_beneath_it() {
+    let routes = layer([
+        crate::town::line(&[[-900.0, 0.0], [0.0, 0.0], [900.0, 0.0]], json!({"cost": 10, "bridge": "yes"})),
+        crate::town::line(&[[0.0, -900.0], [0.0, 0.0], [0.0, 900.0]], json!({"cost": 10})),
+        crate::town::line(&[[900.0, 0.0], [0.0, 900.0]], json!({"cost": 100})),
+    ]);
+    let plan = |count: usize, earlier: Option<&Solved>| {
+        let towns = crate::town::sites(&[[-900.0, 0.0], [900.0, 0.0], [0.0, 900.0], [0.0, -900.0]][..count]);
+        let existing = Vec::from_iter(earlier.map(|own| dataset(&own.geopackage)));
+        let import = Import {
+            towns: Some(dataset(&towns)),
+            routes: Some(dataset(&routes)),
+            existing,
+            ..Import::default()
+        };
+        Solved::new(import.run(&Budget::unlimited()).unwrap().file)
+    };
+    plan(4, None).assert_costs(120.0);
+    let next = plan(4, Some(&plan(2, None)));
+    known::fails("a-built-bridge-meets-the-route-beneath", "they meet", || {
+        assert!(next.cost == 110.0, "they meet")
+    });
+}

@@ -361,3 +361,24 @@ fn a_second_file_of_sites_does_not_let_the_first_pass_for_exchanges() {
     let fault = solved([&ring(), &[first.clone(), second], &[first]], &Hints::default()).err().unwrap();
     assert!(fault.contains("a.json: it is given for the sites too"), "{fault}");
 }
+
+#[test]
+fn nor_does_one_that_shares_an_address_with_it() {
+    let (first, second) = (sites(&[[0.0, 0.0], [100.0, 0.0]]), sites(&[[900.0, 0.0], [100.0, 0.0]]));
+    let plan = solved([&ring(), &[first.clone(), second], &[first]], &Hints::default());
+    known::fails("one-shared-address-hides-the-guard", "it was imported", || {
+        assert!(plan.is_err(), "it was imported");
+    });
+}
+
+#[test]
+fn a_tile_of_blanks_does_not_escape_a_renamed_serve() {
+    let tile = |east: f64, want: Value| layer([point([east, 0.0], json!({"want": want}))]);
+    let hints = Hints {
+        columns: gridwise_maps::Renames::parse(&["serve=want".to_owned()]).unwrap(),
+        ..Hints::default()
+    };
+    let tiles = [tile(0.0, json!(1)), tile(100.0, Value::Null)];
+    let fault = solved([&ring(), &tiles, &[]], &hints).err().unwrap();
+    assert!(fault.contains("other rows have a 1"), "{fault}");
+}

@@ -263,8 +263,8 @@ fn a_route_that_is_cancelled_is_none_and_one_that_is_planned_counts() {
         cost_between(b"id,lat,lon\na,50,9\nb,50,9.1\n", routes.as_bytes(), dig)
     };
     assert_eq!(
-        ["proposed", "built", "", "Cancelled"].map(|own| cost(own, &[])),
-        [10.0, 10.0, 10.0, 20.0].map(Ok)
+        ["proposed", "built", "new", "", "Cancelled"].map(|own| cost(own, &[])),
+        [10.0, 10.0, 10.0, 10.0, 20.0].map(Ok)
     );
     assert!(cost("verworfen", &[]).unwrap_err().contains("`verworfen`"));
     assert_eq!(cost("verworfen", &["status!=verworfen"]), Ok(20.0));
