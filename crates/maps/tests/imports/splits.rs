@@ -364,7 +364,9 @@ fn a_second_file_of_sites_does_not_let_the_first_pass_for_exchanges() {
 
 #[test]
 fn nor_does_one_that_shares_an_address_with_it() {
-    let (first, second) = (sites(&[[0.0, 0.0], [100.0, 0.0]]), sites(&[[900.0, 0.0], [100.0, 0.0]]));
+    let site = |east: f64, id: &str| point([east, 10.0], json!({"id": id}));
+    let first = layer([site(0.0, "a"), site(100.0, "b"), site(200.0, "c")]);
+    let second = layer([site(900.0, "d"), site(100.0, "shop")]);
     let plan = solved([&ring(), &[first.clone(), second], &[first]], &Hints::default());
     known::fails("one-shared-address-hides-the-guard", "it was imported", || {
         assert!(plan.is_err(), "it was imported");
