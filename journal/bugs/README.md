@@ -7,11 +7,14 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | Bug | State |
 |---|---|
 | [Between towns, a built bridge meets the route beneath it](a-built-bridge-meets-the-route-beneath.md) | Open |
+| [A built protected cable is joined to a road that it crosses, and digs again](a-built-ring-is-joined-where-it-crosses-a-road.md) | Open |
+| [Between towns, a straight route shares more trench once it is built](a-built-straight-route-shares-more.md) | Open |
 | [To cut a road where it crosses another joins the two](a-cut-beside-another-line-joins-the-two.md) | Cannot be fixed |
-| [A protected plan digs again if a house's built drop touches an exchange](a-house-behind-an-exchange-takes-its-drop.md) | Open |
 | [One more road, and seldom one more cable, raises the optimum, since it is nearer to a site than what served it](a-nearer-line-takes-a-drop-away.md) | Cannot be fixed |
+| [Some protected plans still dig when they are given back](built-rings-still-dig.md) | Open |
 | [Two bridges that leave a road on either side are taken to pass over it](forked-bridges-pass-over-their-junction.md) | Cannot be fixed |
 | [One shared address lets a file of sites pass for exchanges](one-shared-address-hides-the-guard.md) | Open |
+| [With capacities, two exchanges' built cables in one road become one](two-exchanges-cables-in-one-road-merge.md) | Open |
 | [A ban is proved to leave a protected site no plan, though it has another drop](a-ban-cuts-off-a-protected-site.md) | Fixed |
 | [After a ban, an exchange's drop was given to the customer whose built drop it met](a-ban-gave-an-exchanges-drop-to-a-customer.md) | Fixed |
 | [A ban left a plan that met no road](a-ban-left-a-drop-that-met-no-road.md) | Fixed |
@@ -81,6 +84,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [`Opening Cost` was not read as `opening_cost`](a-heading-in-words-was-not-read.md) | Fixed |
 | [A tariff that a row above hid was only warned of](a-hidden-tariff-was-only-warned-of.md) | Fixed |
 | [A Shapefile's hole that turned the wrong way was closed to cable](a-hole-turned-the-wrong-way-was-closed.md) | Fixed |
+| [A protected plan dug again if a house's built drop touched an exchange](a-house-behind-an-exchange-takes-its-drop.md) | Fixed |
 | [Beside a huge prize, `--round auto` left a plan no digits](a-huge-prize-takes-the-digits-of-a-plan.md) | Fixed |
 | [A KML attribute's shown name was passed over](a-kml-fields-shown-name-was-passed-over.md) | Fixed |
 | [A known yes under `source` marked no exchange](a-known-yes-lost-an-exchange.md) | Fixed |
@@ -677,6 +681,7 @@ One page a bug: how it showed, its cause, its fix, its test and what the fix cos
 | [While a new answer waits for its file's second copy, the last one is refused too](a-waiting-answer-hides-the-last.md) | Open |
 | [An easy job in the middle of a fresh batch of smaller files waits for the others to be tried](an-easy-job-hides-in-a-batch.md) | Cannot be fixed |
 | [A tree of the same cost replaces the start that a job has shown](an-equal-tree-replaces-a-start.md) | Open |
+| [With protection, an exchange's drop may be drawn from its middle](an-exchanges-drop-is-drawn-from-its-middle.md) | Open |
 | [A wiped peer with a file from before `site add` can take itself for a fleet of one site](an-old-file-makes-a-fleet-of-one-site.md) | Cannot be fixed |
 | [With no times of birth and a dead machine, the upgrade from 0.4 waits for an operator](an-upgrade-without-births-passes-for-a-restore.md) | Cannot be fixed |
 | [A certificate can take the checker its length times the graph's size](checking-takes-length-times-size.md) | Cannot be fixed |

@@ -20,7 +20,7 @@ Class 1. Fixed.
 
 **Test.** `a_ring_that_is_built_needs_no_second_drop_to_its_exchange`, `two_built_drops_from_one_corner_of_an_exchange_are_two_routes` and `a_new_road_or_a_new_exchange_still_gives_a_built_site_its_second_route`, in `maps`.
 `two_built_drops_that_share_less_than_a_metre_stay_two_routes` and `a_line_beside_two_of_a_built_ring_does_not_put_them_in_one_trench` are what is left of two real cuts. The last row has no test.
-The fixes were made on 700 cuts. None of those digs now, nor any of 700 new ones. [A drop that touches an exchange](a-house-behind-an-exchange-takes-its-drop.md) still digs, on other maps. On one cut, [two sites are called exposed](a-built-drop-over-a-neighbour-exposes-both.md).
+The fixes were made on 700 cuts. None of those digs now, nor any of 700 new ones. [Some other maps still do](built-rings-still-dig.md). On one cut, [two sites are called exposed](a-built-drop-over-a-neighbour-exposes-both.md).
 
 **Cost.** A site that was built `exposed` stays so if its only new way takes a link, an old exchange's new drop, or a street that has two lines. It takes the plan's sites, and not its cables alone.
 Two streets of a built ring that share less than 2 m count as apart, though one may lie on many such.

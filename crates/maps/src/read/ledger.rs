@@ -1,7 +1,6 @@
 //! One account of all that goes into an import (rule 12). Readers write here what they took each file to mean and what they
 //! passed over, so no caller can lose it. What only all files together can show is checked once, at the end.
 
-use super::gis::Purpose;
 use crate::ImportError;
 use crate::error::{all_or_faults, first_few, quote, quote_all};
 use api::Question;
@@ -9,6 +8,10 @@ use indexmap::{IndexMap, IndexSet};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+
+/// What a layer is read for. Here that is only told apart.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Purpose(pub u8);
 
 /// Files of one length that begin with the same so many bytes are one file.
 const COMPARED_BYTES: usize = 16 << 20;
@@ -149,21 +152,21 @@ impl Account<'_> {
     }
 
     /// The same, if some other layer's blanks under that heading [tell](Self::blanks_tell).
-    pub fn ask_in_case(self, purpose: Purpose, heading: &str, question: Question) {
-        self.enter(|all| all.in_case.push(((purpose, heading.into()), question)));
+    pub fn ask_in_case(self, purpose: impl Into<Purpose>, heading: &str, question: Question) {
+        self.enter(|all| all.in_case.push(((purpose.into(), heading.into()), question)));
     }
 
-    pub fn blanks_tell(self, purpose: Purpose, heading: &str) {
-        self.enter(|all| all.telling.insert((purpose, heading.into())));
+    pub fn blanks_tell(self, purpose: impl Into<Purpose>, heading: &str) {
+        self.enter(|all| all.telling.insert((purpose.into(), heading.into())));
     }
 
-    fn layer(self, purpose: Purpose, layer: Option<&str>) -> Layer {
-        (self.file.into(), self.size, purpose, layer.map(str::to_owned))
+    fn layer(self, purpose: impl Into<Purpose>, layer: Option<&str>) -> Layer {
+        (self.file.into(), self.size, purpose.into(), layer.map(str::to_owned))
     }
 
     pub fn declare<'h>(
         self,
-        purpose: Purpose,
+        purpose: impl Into<Purpose>,
         layer: Option<&str>,
         headings: impl Iterator<Item = &'h String>,
     ) {
@@ -172,7 +175,7 @@ impl Account<'_> {
     }
 
     /// In lower case.
-    pub fn declared(self, purpose: Purpose, layer: Option<&str>) -> IndexSet<String> {
+    pub fn declared(self, purpose: impl Into<Purpose>, layer: Option<&str>) -> IndexSet<String> {
         let own = |ledger: &Ledger| ledger.entries().columns.get(&self.layer(purpose, layer)).cloned();
         self.ledger.and_then(own).into_iter().flatten().collect()
     }

@@ -377,7 +377,7 @@ fn cut(roads: &[(&str, &[[f64; 2]])], exchange: [f64; 2], sites: &[[f64; 2]]) ->
     Town {
         roads: layer(roads.iter().map(road)),
         sites: layer([feature("Point", json!(exchange), json!({"source": 1}))].into_iter().chain(sites)),
-        tariffs: Some("class,price\nprimary,120\ntertiary,75\npath,25\nfootway,40\ndrop,30\n*,55"),
+        tariffs: Some("class,price\nprimary,120\ntertiary,75\npath,25\ntrack,25\nfootway,40\ndrop,30\n*,55"),
         ..Town::default()
     }
 }
@@ -438,9 +438,7 @@ fn a_built_drop_that_touches_an_exchange_digs_nothing() {
     let houses = [[90.0, -40.0], [200.0, -10.0]].map(|at| point(at, json!({"protect": 1})));
     let roads = lines(&[&[[100.0, 0.0], [250.0, 0.0]], &ring]);
     let next = given_back(Town { roads, sites: layer([exchanges, houses].concat()), ..Town::default() });
-    known::fails("a-house-behind-an-exchange-takes-its-drop", "it digs", || {
-        assert!(next.cost == 0.0, "it digs")
-    });
+    next.assert_costs(0.0);
 }
 
 #[test]
@@ -466,4 +464,118 @@ fn a_built_bridge_meets_no_route_beneath_it() {
     known::fails("a-built-bridge-meets-the-route-beneath", "they meet", || {
         assert!(next.cost == 110.0, "they meet")
     });
+}
+
+#[test]
+fn a_built_ring_between_two_exchanges_that_are_buildings_digs_nothing() {
+    let corner = [8.9997782, 50.0007416];
+    let roads: [(_, &[_]); 2] =
+        [("track", &[[9.0001831, 49.999874], corner]), ("primary", &[corner, [9.0015367, 50.0008124]])];
+    let sites = layer([
+        building([9.0012554, 50.0008531, 9.0014231, 50.0009431], json!({"source": 1})),
+        building([9.0016423, 50.000775, 9.00181, 50.000865], json!({"source": 1})),
+        building([9.0007883, 50.0010411, 9.000956, 50.001131], json!({"protect": 1})),
+    ]);
+    let next = given_back(Town { sites, ..cut(&roads, corner, &[]) });
+    known::fails("built-rings-still-dig", "it digs", || assert!(next.cost == 0.0, "it digs"));
+}
+
+#[test]
+fn a_built_ring_is_not_joined_to_a_road_that_it_crosses() {
+    let roads = lines(&[
+        &[[-100.0, 0.0], [0.0, 0.0]],
+        &[[0.0, 0.0], [100.0, 30.0], [200.0, -30.0], [300.0, -30.0]],
+        &[[0.0, 0.0], [100.0, -30.0], [200.0, 40.0]],
+    ]);
+    let sites =
+        layer([point([-110.0, 0.0], json!({"source": 1})), point([310.0, -30.0], json!({"protect": 1}))]);
+    let rules = gridwise_maps::Rules { drops: 1, ..Default::default() };
+    let next = given_back(Town { roads, sites, rules, ..Town::default() });
+    known::fails("a-built-ring-is-joined-where-it-crosses-a-road", "it digs", || {
+        assert!(next.cost == 0.0, "it digs")
+    });
+}
+
+#[test]
+fn a_built_straight_route_shares_no_more_than_it_did() {
+    let route = |north: f64, cost: u32| {
+        let all = [[0.0, 0.0], [300.0, north], [600.0, 0.0]];
+        let ends = [all[0], all[2]];
+        crate::town::line(if north == 0.0 { &ends } else { &all }, json!({"cost": cost}))
+    };
+    let routes = layer([route(0.0, 10), route(25.0, 11), route(-900.0, 100)]);
+    let towns = layer([point([0.0, 0.0], json!({"source": 1})), point([600.0, 0.0], json!({"protect": 1}))]);
+    let plan = |earlier: Option<&Solved>| {
+        let existing = Vec::from_iter(earlier.map(|own| dataset(&own.geopackage)));
+        let import = Import {
+            towns: Some(dataset(&towns)),
+            routes: Some(dataset(&routes)),
+            existing,
+            ..Import::default()
+        };
+        Solved::new(import.run(&Budget::unlimited()).unwrap().file)
+    };
+    let next = plan(Some(&plan(None)));
+    known::fails("a-built-straight-route-shares-more", "it digs", || assert!(next.cost == 0.0, "it digs"));
+}
+
+#[test]
+fn the_cables_of_two_exchanges_in_one_road_stay_two() {
+    let x = [exchange("x", 0.0, json!({"capacity": 1}))];
+    let y = [point([300.0, 50.0], json!({"id": "y", "source": 1, "capacity": 1}))];
+    let [a, b] =
+        [("a", [1000.0, 10.0]), ("b", [700.0, -50.0])].map(|(id, at)| [point(at, json!({"id": id}))]);
+    let first = street(&[&x, &a], None).plan();
+    let second = street(&[&x, &y, &b], Some(&first));
+    let both = Town { more_existing: Some(second.plan().geopackage), ..second };
+    let file = both.import(&Budget::unlimited()).unwrap().file;
+    known::fails("two-exchanges-cables-in-one-road-merge", "it has no free plan", || {
+        let cost = std::panic::catch_unwind(|| Solved::new(file).cost);
+        assert!(cost.is_ok_and(|own| own == 0.0), "it has no free plan");
+    });
+}
+
+#[test]
+fn an_exchanges_drop_is_drawn_as_it_is_priced() {
+    let (west, east) = ([80.5, 85.1], [210.1, 83.8]);
+    let road = |class: &str, line: &[[f64; 2]]| crate::town::line(line, json!({"highway": class}));
+    let roads = layer([
+        road("primary", &[[96.0, -16.3], west]),
+        road("track", &[west, east]),
+        road("footway", &[west, [93.5, 86.0], [153.4, 85.4], [184.4, 109.1], east]),
+        road("primary", &[[216.7, -11.5], east]),
+    ]);
+    let x = crate::town::area([128.6, 41.3], [140.6, 51.3], json!({"source": 1}));
+    let sites = layer([x, point([25.6, 64.1], json!({"protect": 1}))]);
+    let plan = Town { roads, sites, ..cut(&[], west, &[]) }.plan();
+    let is_priced =
+        |own: &&Value| (30.0 * own["metres"].as_f64().unwrap() - own["cost"].as_f64().unwrap()).abs() < 1.0;
+    known::fails("an-exchanges-drop-is-drawn-from-its-middle", "it is longer", || {
+        assert!(plan.those("class", "drop").iter().all(is_priced), "it is longer");
+    });
+}
+
+fn building([west, south, east, north]: [f64; 4], terms: Value) -> Value {
+    feature(
+        "Polygon",
+        json!([[[west, south], [east, south], [east, north], [west, north], [west, south]]]),
+        terms,
+    )
+}
+
+#[test]
+fn a_built_ring_whose_drop_passes_the_end_of_a_road_digs_nothing() {
+    let (west, east) = ([9.0014131, 50.0009814], [9.0041119, 50.0009394]);
+    let roads: [(_, &[_]); 3] = [
+        ("footway", &[[9.0025935, 50.0000241], [9.0028953, 49.9999879]]),
+        ("track", &[[9.0012076, 50.000479], west, [9.0028278, 50.0007708], east]),
+        ("primary", &[[9.0042095, 49.9998838], east]),
+    ];
+    let sites = layer([
+        building([9.001211, 50.0006551, 9.0013787, 50.000745], json!({"source": 1})),
+        building([9.0043213, 49.9997869, 9.004489, 49.9998768], json!({"source": 1})),
+        building([9.0028757, 49.9996901, 9.0030434, 49.99978], json!({"protect": 1})),
+    ]);
+    let next = given_back(Town { sites, ..cut(&roads, west, &[]) });
+    known::fails("built-rings-still-dig", "it digs", || assert!(next.cost == 0.0, "it digs"));
 }

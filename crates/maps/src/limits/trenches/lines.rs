@@ -1,9 +1,9 @@
 //! The edges that a ring could use, as lines on the ground.
 
 use crate::earth::{self, Position};
-use crate::hashing::HashMap;
+use crate::hashing::{HashMap, HashSet};
 use crate::join::TOUCH_METRES;
-use crate::limits::lookup::{bends, exchange_buildings};
+use crate::limits::lookup::{bends, exchange_buildings, marks};
 use crate::model::draft::Draft;
 use crate::model::legend::{Entry, Stretch};
 use crate::price::role::Role;
@@ -103,8 +103,24 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
             _ => {}
         }
     }
-    let is_in_ring = built_rings(map, |edge| matches!(kinds[edge], Some(Kind::Duct | Kind::Dug)));
+    // A plan's ring may close through two exchanges, or through two corners of one.
+    let dug = draft.edges.iter().zip(&kinds).filter(|own| *own.1 == Some(Kind::Dug));
+    let at_dug = HashSet::from_iter(dug.flat_map(|own| own.0.ends));
+    let is_seat = |edge: usize| {
+        let own = &draft.edges[edge];
+        kinds[edge] == Some(Kind::Drop) && at_dug.contains(&own.ends[1]) && draft.units(&own.cost) == 0
+    };
+    let is_in_ring =
+        built_rings(map, |edge| matches!(kinds[edge], Some(Kind::Duct | Kind::Dug)) || is_seat(edge));
     let (blocks, buildings) = (blocks(map, &walk), exchange_buildings(draft));
+    let ends = |is_wanted: fn(&Stretch) -> bool| {
+        let edges = draft.edges.iter().zip(marks(draft, is_wanted)).filter(|own| own.1);
+        HashSet::from_iter(edges.flat_map(|own| own.0.ends))
+    };
+    let mut only_built_drops = ends(|own| own.1 == Role::ExistingDrop);
+    if !only_built_drops.is_empty() {
+        only_built_drops = &only_built_drops - &ends(|own| matches!(own.1, Role::Road | Role::Existing));
+    }
     let line = |edge: usize| {
         let kind = kinds[edge].filter(|_| is_on_cycle(edge))?;
         let course = match draft.edges[edge].ends.map(|end| draft.positions[end]) {
@@ -115,8 +131,10 @@ pub fn on_cycles(draft: &Draft, map: &Trenches) -> Vec<Line> {
             _ => Vec::new(),
         };
         let metres = earth::length_about(&course);
-        // An exchange stands on its road.
-        (kind != Kind::Drop || metres > TOUCH_METRES).then_some(())?;
+        // An exchange stands on its road, and not on a neighbour's built drop.
+        let own = &draft.edges[edge];
+        let is_to_a_drop = only_built_drops.contains(&own.ends[1]) && draft.units(&own.cost) > 0;
+        (kind != Kind::Drop || metres > TOUCH_METRES || is_to_a_drop).then_some(())?;
         let ties = match kind {
             _ if is_in_ring[edge] => 1.0,
             Kind::Duct | Kind::Dug => 2.0,

@@ -3,6 +3,7 @@
 use super::attributes::{Attributes, is_same_word};
 use super::geometry::Shape;
 use super::of_plan::{is_equipment, is_of_plan};
+use crate::read::ledger;
 
 /// What a layer is read for, which picks it from a file of several.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -14,6 +15,12 @@ pub enum Purpose {
     Areas,
     /// Rivers and railways.
     Barriers,
+}
+
+impl From<Purpose> for ledger::Purpose {
+    fn from(own: Purpose) -> Self {
+        Self(own as u8)
+    }
 }
 
 impl Purpose {
