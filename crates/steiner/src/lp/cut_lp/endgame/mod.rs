@@ -201,12 +201,16 @@ impl Endgame {
         self.whole.merge_any(period)
     }
 
+    /// Whether a side has had a round, and waits for its next.
     #[cfg(test)]
     pub fn is_in_a_split(&self) -> bool {
         self.pass.iter().flat_map(|pass| &pass.visits).any(|visit| match visit {
-            pass::Visit::Begun(.., pass::Tips::Own(tips)) => {
-                tips.leaves().iter().any(|tip| !tip.trials.is_empty())
-            }
+            pass::Visit::Begun(.., pass::Tips::Own(tips)) => tips
+                .leaves()
+                .iter()
+                .flat_map(|tip| &tip.trials)
+                .flat_map(|it| &it.1)
+                .any(|side| side.rounds() > 0),
             _ => false,
         })
     }
