@@ -21,6 +21,7 @@ Read these five first:
 | The protocol | |
 |---|---|
 | [one-tree](one-tree.md) | How one of several equally cheap trees is chosen, and why an order by digest would not do |
+| [round-trips-of-a-read](round-trips-of-a-read.md) | What ballots cost, and how a read skips trees that nobody was shown |
 | [circles](circles.md) | Finding files that import each other, and what made them |
 | [layers](layers.md) | How the protocol was put in layers without changing a message |
 | [ledger](ledger.md) | One trie holds finished work, bounds and counts, and settles rival splits |
@@ -66,6 +67,7 @@ Read these five first:
 | The solver | |
 |---|---|
 | [scheduler](scheduler.md) | Effort follows measured progress, and no choice of method is final |
+| [back-to-the-reductions](back-to-the-reductions.md) | An overdue LP gives way to reductions that were still paying |
 | [solver-layers](solver-layers.md) | A solver that calls itself, with imports that go one way |
 | [stopping](stopping.md) | Finding the loops that ignored a time limit, by sampling the gaps between polls |
 | [presolve-ablation](presolve-ablation.md) | What each reduction buys |
@@ -145,6 +147,11 @@ Read these five first:
 | [feeding-a-fleet](feeding-a-fleet.md) | What one planner sends, where, and in which order |
 | [no-planner](no-planner.md) | The design of areas with no planner, and what it would gain |
 | [dense-areas](dense-areas.md) | What kept a city's areas open: the incumbent, splits on ties, and too few cuts |
+| [slack-rows](slack-rows.md) | A town's gap was missing cuts: the zero-half cuts that are tight at a tree |
+| [town-steps](town-steps.md) | A town's steps on a working set |
+| [lemmas](lemmas.md) | Searches that block each other are merged without loss, and what else held a town's last gap |
+| [leaves-as-tasks](leaves-as-tasks.md) | A town's search on other machines, and why it is not wide |
+| [proving-a-country](proving-a-country.md) | Near a proof every loss at a border is mended at once, and why a fleet's cities began again from nothing |
 | [working-set](working-set.md) | A reach's steps run on a working set of the points along its chains |
 | [mesh-on-eight-threads](mesh-on-eight-threads.md) | What did not shorten a quarter's slowest map |
 | [ablation-of-0.6](ablation-of-0.6.md) | Which techniques still pay |
@@ -161,6 +168,7 @@ Read these five first:
 | [asking-once](asking-once.md) | Published schemas are data, and any other column of kinds is asked about |
 | [published-formats](published-formats.md) | GeoParquet, FlatGeobuf, and layers in several files |
 | [a-countrys-files](a-countrys-files.md) | Ten million premises in and out: the instance in pieces, plans by districts, and where the time goes |
+| [a-countrys-head](a-countrys-head.md) | The import, the parse and the drawing on one machine: routes on all threads, and what is still serial |
 | [equipment](equipment.md) | Cabinets, splitters and cables, by a dynamic program on the tree |
 | [opening-costs](opening-costs.md) | An exchange that costs something to open |
 | [capacities](capacities.md) | Exchanges with a capacity, bounded by the plain solver |

@@ -5,6 +5,7 @@ present figures, and [the journal](../README.md) has the decisions.
 
 | | |
 |---|---|
+| [proving-a-country](proving-a-country.md) | Ten million premises, dense towns and five quarters on 888 cores, and a million in turn with 0.6 |
 | [promise-checks](promise-checks.md) | Each check of the promises from recorded histories, and what failed |
 | [checks-of-0.6](checks-of-0.6.md) | The promises, the old bugs and the fuzzers, and tries to forge the rules for areas, routes and rings |
 | [second-check-of-0.6](second-check-of-0.6.md) | The same with pieces, districts and the new rings, and this round's promises under faults |
