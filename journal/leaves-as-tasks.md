@@ -15,6 +15,8 @@ Figures are single runs on a crowded machine, verified. The peers have one threa
 | A whole visit to a place as a task | Not built. That town has one to four places, and the largest is the critical path |
 | **A leaf's or a side's rounds as a task** | Built |
 
+The first version rebuilt a place's chains at the helper, which [failed maps with a reach](bugs/a-helper-rebuilt-a-places-chains.md).
+
 ## What travels
 
 A place is one block of about 3 MB: its graph, its frozen costs and its rows. A helper fetches it once in a pass. A leaf names those rows by number, and is 0.8 to 2.3 MB.
@@ -28,6 +30,8 @@ The planner packs a leaf in 6 to 25 ms and unpacks it in 15 to 60, and the task 
 |---|---|---|
 | `town-15000` | 132 | 62, 77 |
 | Two fresh towns, of 15,215 and 30,900 sites | 11.5, 42.0 | 12.1, 42.8 |
+
+With the later cuts and steps, on 30 idle peers in three sites and with deaths, `town-15000` took 38 to 44 s, where one thread takes 49 to 51. So most of that gain has gone.
 
 **Our wrong guess** was that a hard town is a wide search. With the cuts that are tight at a tree it is not. The fresh towns posted no leaf at all, and `town-15000` posted 16 batches, of one to seven.
 

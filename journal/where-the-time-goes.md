@@ -1,6 +1,6 @@
 # Where the time goes
 
-Four runs on 900 cores, each with its limit, its phases and its tail. [What stands in the way](#what-stands-in-the-way) is at the end.
+Four runs on 900 cores, each with its limit, its phases and its tail. [What stands in the way](#what-stands-in-the-way) is at the end. [A fifth run](runs/proving-a-country.md) proved ten million premises, and has the newer tables.
 
 **The questions.** On 32 cores the quarter's 40 jobs share four machines' worth of cores with the client and the links, and a country has one machine's memory. So only separate machines can say:
 

@@ -12,6 +12,8 @@ With the same seed, 0.6 held in all four runs. Reads that began 5 to 10 s after 
 
 **Fix.** [A read is the first round too](../round-trips-of-a-read.md), and one that begins again takes the newest tree and all who wait. A link rests after a large tree while it has a queue.
 
+That seed then held in three runs of three, which by itself could be luck.
+
 **Tried.** We had blamed the second write, and an expected failure pinned that. But the scene's syncs take 2 ms. The second write stays, since one round cannot choose between equal trees, and that test is gone.
 
 **Tests.** `a_poll_chases_no_tree_that_nobody_was_shown` and `a_read_that_waits_for_new_keepers_answers_those_that_came_meanwhile` in `sim/src/tests/thin_links.rs`, and one in `peer/src/network/latest.rs`.
