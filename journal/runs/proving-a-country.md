@@ -1,6 +1,6 @@
 # A country's proof, at full size
 
-**Ten million premises were proved in 12 minutes on 888 cores, while 35 machines lost their power and their disks.** That is one run, on a fresh seed. **The quarter is no faster.**
+**Ten million premises were proved in 12 minutes on 888 cores, while 34 machines lost their power and their disks.** That is one run, on a fresh seed. **The quarter is no faster.**
 
 **The questions.** One machine now proves a million premises. Ten million need more memory and more cores than it has, so only separate machines can say:
 
@@ -45,7 +45,7 @@ The build is 8b1e5165. **The limit is about 55 s.** The solver took 34,000 threa
 **Why the last were last: more work, on one machine each.** Only 24 areas were open at 100 s, two at 360 and one from 480. Conflicts at their borders had merged the capital into areas of 200,000 to 389,000 sites.
 Most of those began again from nothing at least once, when their borders changed. The largest began at 200 s, and took its machine 444 s.
 
-The 56 s from the last bound to the end are the planner's, and were not profiled. Its deputy had lost power 3 s before. The planner peaked at about 13 GB, and the median machine at 1.
+The 56 s from the last bound to the end are the planner's, and were not profiled. Its deputy had lost power 3 s before. By 490 s the largest peer had peaked at 13 GB, and the median one at 1.
 1,600 MB crossed between sites, where two copies are 763 and wiped machines fetched more.
 
 The plan passed `check`. No certificate was kept, so the bound is the one that the fleet's checker passed.
